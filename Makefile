@@ -5,7 +5,7 @@ LINT_VERSION := v2.15.0
 # Lint fails if the servers have more named durations than this. Lower it whenever some go.
 MOST_DURATIONS := 485
 ETCD := bin/tools/etcd
-PACKAGES := . ./player ./speaker ./audit ./mutants ./cmd/... ./internal/... ./scripts/e2e ./scripts/release ./web
+PACKAGES := . ./player ./speaker ./audit ./mutants ./cmd/... ./internal/... ./scripts/bugindex ./scripts/e2e ./scripts/release ./web
 # These time real processes, sockets or the scheduler, so they need cores of their own.
 TIMED := ./speaker $(addprefix ./internal/,media/real lab/disk lab/link lab/network sys/machine sys/sandbox sys/shed wire/trunk/wan)
 # These go first, so that no run ends by waiting for one of them.
@@ -16,6 +16,7 @@ FONTS := $(addprefix fonts-noto-,core cjk color-emoji)
 GSTREAMER := python3-gi gir1.2-gst-plugins-bad-1.0 $(addprefix gstreamer1.0-,nice plugins-base plugins-good plugins-bad plugins-ugly)
 # Outside senders for the end-to-end tests, which run with those that could be installed.
 LIBDATACHANNEL := e2e/testdata/libdatachannel/node_modules
+NODE_WEBRTC := e2e/testdata/phone/node_modules
 FFMPEG_WHIP := bin/tools/_ffmpeg
 # It renders the chart for the end-to-end test of that.
 HELM := bin/tools/_helm
@@ -25,7 +26,7 @@ WEB_TOOLS := web/node_modules/.package-lock.json
 PREVIOUS := e6d77022
 PREVIOUS_BUILD := bin/tools/previous-$(PREVIOUS)/kiteline
 # With the release made first, the tests of installing find its packages compiled.
-E2E_NEEDS := build release tools modules $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) $(HELM) $(PREVIOUS_BUILD)
+E2E_NEEDS := build release tools modules $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(NODE_WEBRTC) $(FFMPEG_WHIP) $(HELM) $(PREVIOUS_BUILD)
 
 .PHONY: help run build test quick lint unit untimed timed members sim compile modules e2e mutants upgrade bench release licences tools clean
 
@@ -55,14 +56,16 @@ lint: $(LINT) $(WEB_TOOLS) ## Check format and style
 	go mod tidy -diff
 	$(LINT) run ./...
 	go run ./scripts/durations -most $(MOST_DURATIONS) >/dev/null
+	go run ./scripts/bugindex -check
 	cd web && npx tsc -p jsconfig.json
 	! git --no-pager grep -nE '.{141}' -- '*.js' '*.mjs' '*.ts' # No line is over 140 characters.
 
 unit: untimed timed members sim ## Test the packages, under the race detector, and the simulation
 
 # With fewer packages at once than there are cores, the slowest get on although they share those cores.
+# The timeout is only for a hang. At idle priority the relay's tests take 15 minutes, and have taken 21 on a slow host.
 untimed: tools $(WEB_TOOLS)
-	go test -race -timeout 30m -p $$(($$(nproc) / 2 + 1)) $$(go list $(SLOWEST) $(PACKAGES) | grep -vxF "$$(go list $(TIMED) ./internal/ledger/member ./internal/sim)")
+	go test -race -timeout 60m -p $$(($$(nproc) / 2 + 1)) $$(go list $(SLOWEST) $(PACKAGES) | grep -vxF "$$(go list $(TIMED) ./internal/ledger/member ./internal/sim)")
 	cd web && npm test
 
 timed: tools
@@ -107,7 +110,7 @@ modules:
 	go mod download
 
 clean: ## Remove what was built. Recordings in data/ are kept
-	rm -rf bin web/node_modules web/types $(LIBDATACHANNEL)
+	rm -rf bin web/node_modules web/types $(LIBDATACHANNEL) $(NODE_WEBRTC)
 
 $(WEB_TOOLS): web/package-lock.json
 	@scripts/need npm
@@ -121,6 +124,9 @@ $(ETCD): go.mod
 
 $(LIBDATACHANNEL): e2e/testdata/libdatachannel/package-lock.json
 	cd $(@D) && npm ci --no-audit --no-fund || echo "The tests run without libdatachannel."
+
+$(NODE_WEBRTC): e2e/testdata/phone/package-lock.json
+	cd $(@D) && npm ci --no-audit --no-fund
 
 $(FFMPEG_WHIP):
 	command -v micromamba >/dev/null && timeout 600 micromamba create -q -y -p $(abspath $@) -c conda-forge 'ffmpeg=9.*=gpl*' || \

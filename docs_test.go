@@ -15,7 +15,7 @@ import (
 )
 
 // The folders are listed, and not walked, so that nothing which a build or a run leaves behind can affect the test.
-var documents = []string{"*.md", "audit/*.md", "deploy/*.md", "docs/*.md", "journal/*.md", "journal/*/*.md", "web/*.md"}
+var documents = []string{"*.md", "audit/*.md", "deploy/*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/*/*.md", "web/*.md"}
 
 var (
 	headingPattern = regexp.MustCompile(`^#+ (.+)`)

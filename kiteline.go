@@ -1,7 +1,7 @@
 // Package kiteline is for an application's backend: a client of Kiteline's API, its tokens, and the check of its webhooks.
 //
 // Package [kiteline.dev/kiteline/speaker] takes a seat in a room, and [kiteline.dev/kiteline/player] reads its feed.
-// docs/packages.md says how to install them.
+// docs/guides/packages.md says how to install them.
 package kiteline
 
 import (
@@ -117,6 +117,11 @@ func (c *Client) ViewerToken(ctx context.Context, id RoomID, r ViewerRequest) (V
 // Offer passes a seated speaker's SDP offer to a relay. It is for a WebRTC client of your own.
 func (c *Client) Offer(ctx context.Context, id RoomID, offer Offer) (Answer, error) {
 	return c.api.SendOffer(ctx, id, offer)
+}
+
+// CheckRelay returns once a relay forwards by the room's seats of a version. It is for a WebRTC client of your own that sees no CSRCs.
+func (c *Client) CheckRelay(ctx context.Context, id RoomID, check RelayCheck) (CheckedRelay, error) {
+	return c.api.CheckRelay(ctx, id, check)
 }
 
 // SetLayout changes how a room's feed looks.

@@ -74,6 +74,8 @@ type (
 	Post          = room.Assignment
 	Offer         = api.Offer
 	Answer        = api.Answer
+	RelayCheck    = api.RelayCheck
+	CheckedRelay  = api.CheckedRelay
 	ICEServer     = api.ICEServer
 	Delivery      = api.Delivery
 	Recorded      = api.Recorded

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// lifetime returns the Cache-Control that docs/viewers.md gives an answer for a file of the feed.
+// lifetime returns the Cache-Control that docs/guides/viewers.md gives an answer for a file of the feed.
 func lifetime(file string, status int) string {
 	switch {
 	case status == http.StatusConflict: // not_live

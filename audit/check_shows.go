@@ -25,7 +25,7 @@ type user struct{ ID string }
 // userOf returns who a speaker of a show is. Each user but the first host has two devices: speakers 2 and 3, 4 and 5, and so on.
 func userOf(speaker int) user { return user{fmt.Sprint("u", speaker/2)} }
 
-// A cast is all that docs/users.md and docs/backstage.md say of a room.
+// A cast is all that docs/guides/users.md and docs/guides/backstage.md say of a room.
 type cast struct {
 	version, named, host               int
 	seats                              [9]int

@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -265,6 +266,11 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 			},
 			"not in a whole track": func(_ rec, r room) { r.WholeTracks = true },
 		},
+		"somewhere": {
+			"in another speaker's quarantine": func(_ rec, r room) {
+				r.Segments[11].Tones, r.Quarantine = [frames]uint32{}, []savedTrack{{Speaker: 2, Sound: r.Voices[1].Heard}}
+			},
+		},
 		"track_absent": {
 			"muted sound":     func(_ rec, r room) { r.Tracks[0].Sound = []packet{{0, 10*second + packetLength, 10 * second}} },
 			"a muted picture": func(_ rec, r room) { r.Tracks[0].Pictures = []packet{{0, 11 * second, 11 * second}} },
@@ -282,6 +288,7 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 		"in_step": {"late": func(_ rec, r room) { r.Tracks[0].Sound[0].Got += second / 2 }},
 		"tracks_last": {
 			"lost in a restart": func(_ rec, r room) { r.Tracks = nil },
+			"unreadable":        func(_ rec, r room) { r.Unread = "no answer" },
 			"twice":             func(_ rec, r room) { r.Tracks[0].Sound = slices.Repeat(r.Tracks[0].Sound, 2) },
 		},
 		"track_access": {
@@ -393,5 +400,27 @@ func TestOnePacketIsHeardAndNoOtherTone(t *testing.T) {
 		if got := tonesIn(samples); got != 1<<tone {
 			t.Errorf("tone %d is heard as %032b", tone, got)
 		}
+	}
+}
+
+func TestAFailedDownloadFailsTheRunAndIsNotTakenForALoss(t *testing.T) {
+	rec := faultless()
+	room := rec.Rooms[0]
+	room.Tracks, room.WholeTracks, room.Unread = nil, true, "no answer"
+	results := judge(rec).Results
+	if found := results["tracks_last"].Broken; len(found) != 1 || !strings.Contains(found[0], room.Unread) {
+		t.Errorf("tracks_last finds %q, want only the failed download", found)
+	}
+	if found := results["preserved"]; found.Checked != 0 {
+		t.Errorf("preserved judges a room that it could not read: %+v", found)
+	}
+}
+
+func TestQuarantinedSpeechIsSomewhereAndIsNotPreserved(t *testing.T) {
+	rec := faultless()
+	room := rec.Rooms[0]
+	room.Segments[11].Tones, room.Quarantine = [frames]uint32{}, []savedTrack{{Speaker: host, Sound: room.Voices[1].Heard}}
+	if results := judge(rec).Results; results["preserved"].Broken == nil || results["somewhere"].Broken != nil {
+		t.Errorf("preserved finds %q, and somewhere %q", results["preserved"].Broken, results["somewhere"].Broken)
 	}
 }

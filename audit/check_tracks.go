@@ -109,7 +109,11 @@ func (r *record) diedWithRelay(who *voice, at moment) bool {
 
 // checkPreserved wants whatever another speaker heard in the feed or in its speaker's track, on any link and through a relay's faults.
 // The feed dates sound only to 300 ms, so it cannot show a shorter hole. Whole tracks must have every packet and picture.
+// A room that could not be read back shows nothing either way, and fails [checkTracksLast].
 func checkPreserved(rec *record, room *roomRecord, v *result) {
+	if room.Unread != "" {
+		return
+	}
 	for _, s := range stretches(room) {
 		heard, seen := received(room, s)
 		if heard == nil {
@@ -141,6 +145,13 @@ func checkPreserved(rec *record, room *roomRecord, v *result) {
 		_, hidden := room.videoOff(s.Speaker)
 		whole("pictures", slices.DeleteFunc(seen, func(at moment) bool { return inAny(hidden, at) }), pictures)
 	}
+}
+
+// checkSomewhere is checkPreserved with the quarantine counted as a track. It tells speech that is lost from speech that is withheld.
+func checkSomewhere(rec *record, room *roomRecord, v *result) {
+	all := *room
+	all.Tracks = slices.Concat(room.Tracks, room.Quarantine)
+	checkPreserved(rec, &all, v)
 }
 
 // checkTrackAbsent wants in a speaker's track nothing of another's, and nothing from under a mute or after a kick, a leave or the end,
@@ -194,6 +205,10 @@ func checkTracksLast(_ *record, room *roomRecord, v *result) {
 		sound, pictures := inTracks([]savedTrack{t}, t.Speaker)
 		twice := len(t.Sound) - len(sound) + len(t.Pictures) - len(pictures)
 		v.require(twice == 0, "the track of speaker %d repeats %d frames", t.Speaker, twice)
+	}
+	if room.Unread != "" {
+		v.require(false, "its tracks could not be read after the restart: %s", room.Unread)
+		return
 	}
 	for _, t := range room.EarlyTracks {
 		sound, pictures := inTracks(room.Tracks, t.Speaker)

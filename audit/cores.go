@@ -47,7 +47,7 @@ func (p corePool) give(cores []string) {
 
 // halfShares is the size of a run's share of the cores, where the usual one is 2.
 func (r *run) halfShares() int {
-	crowded := []string{"handin", "regions", "rolling", "scale-forgotten", "shows", "single"}
+	crowded := []string{"handin", "regions", "rolling", "scale-forgotten", "shows", "single", "takeover", "zones"}
 	begins := func(prefix string) bool { return strings.HasPrefix(r.name, prefix) }
 	switch d := drills[r.name]; {
 	case r.name == "rounds":

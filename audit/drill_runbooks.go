@@ -15,7 +15,7 @@ import (
 	"time"
 )
 
-// restarts upgrades every node as docs/operating.md says, which no viewer is to see.
+// restarts upgrades every node as docs/operations/upgrading.md says, which no viewer is to see.
 func restarts(s *trial) error {
 	s.talk(3)
 	s.open(6, "thin", (*room).scramble)
@@ -41,7 +41,7 @@ func members(s *trial) error {
 	return nil
 }
 
-// forceQuorum loses one control node as another restarts, and follows "A lost majority" in docs/operating.md.
+// forceQuorum loses one control node as another restarts, and follows "A lost majority" in docs/operations/recovering.md.
 // Both stop at one moment. If the lost one went first, the others would serve by themselves.
 func forceQuorum(s *trial) error {
 	s.crowd(true)
@@ -64,7 +64,8 @@ func forceQuorum(s *trial) error {
 	return nil
 }
 
-// stores retires one of five stores after another, as "Removing any other node" in docs/operating.md says, and brings it back empty.
+// stores retires one of five stores after another, as "Removing any other node" in docs/operations/operating.md says,
+// and brings it back empty.
 // Meanwhile the others are killed, paused and cut off.
 func stores(s *trial) error {
 	s.crowd(true)
@@ -88,7 +89,7 @@ func stores(s *trial) error {
 	return nil
 }
 
-// rollAll drains and restarts one node after another, as docs/operating.md says.
+// rollAll drains and restarts one node after another, as docs/operations/upgrading.md says.
 func (s *trial) rollAll() {
 	for _, n := range s.nodes {
 		s.hit("drain", false, n)()
@@ -199,7 +200,7 @@ func (s *trial) changeMembers(victim *node, args ...string) {
 	change.Wait()
 }
 
-// backup follows "Backing up" in docs/operating.md, loses every disk, and restores the backup.
+// backup follows "Backing up" in docs/operations/recovering.md, loses every disk, and restores the backup.
 func backup(s *trial) error {
 	rooms := s.talk(4)
 	s.fleeting(6)
@@ -285,7 +286,7 @@ func restored(s *trial) error {
 	return nil
 }
 
-// rebuild loses every control disk, and recovers as docs/operating.md says. The first tries may be killed, ever later.
+// rebuild loses every control disk, and recovers as docs/operations/recovering.md says. The first tries may be killed, ever later.
 func rebuild(do string, interruptions int) func(*trial) error {
 	return func(s *trial) error {
 		s.talk(3)

@@ -32,7 +32,7 @@ func (c *cell) flood() {
 	}
 }
 
-// trespass tries what docs/security.md says that each bearer cannot do.
+// trespass tries what docs/operations/security.md says that each bearer cannot do.
 func (r *room) trespass(other *room) {
 	guest, second := r.change(host, "invite", 0).Event.Speaker, r.change(host, "invite", 0).Event.Speaker
 	r.change(guest, "join", guest)

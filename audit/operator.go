@@ -61,7 +61,7 @@ func (s *trial) recovery() []string {
 
 var wantsNothing = regexp.MustCompile(`\nkiteline_store_wanting_packs 0\n`)
 
-// stocked waits until a store says that it has all its packs, as docs/operating.md has a backup do.
+// stocked waits until a store says that it has all its packs, as docs/operations/recovering.md has a backup do.
 func (s *trial) stocked(n *node) bool {
 	return eventually(func() bool { return wantsNothing.Match(get(s.ctx, "http://"+n.debug()+"/metrics").body) })
 }

@@ -31,7 +31,10 @@ var promises = []promise{
 	{"Nothing else is deleted", "outlasts retained", ""},
 	{"An ended room's recording is served", "recording outlasts", ""},
 	{"A full disk loses nothing", "*@full*", ""},
-	{"A loss of power loses nothing", "saved@power readable@power linearizable@power returns@power outlasts@power stays_deleted@power", ""},
+	{
+		"A loss of power loses nothing",
+		"saved@*power readable@*power linearizable@*power returns@*power outlasts@power stays_deleted@power", "",
+	},
 	{"Seats are linearizable", "linearizable read_own", ""},
 	{"Followers are told the order", "told", ""},
 	{"A kicked or muted speaker is absent", "absent video_absent track_absent", ""}, // P20
@@ -207,6 +210,19 @@ var promises = []promise{
 	{"Requests have the stated rates", "", "all of it"},
 	{"Changes have the stated rates", "", "all of it"}, // P170
 	{"Stalled downloads make way", "", "all of it"},
+	{"A cell survives the loss of a zone", "*@zones", "delay between the zones; a restart or a recovery without the zone"},
+	{
+		"A kick holds through a takeover",
+		"absent@takeover* track_absent@takeover* linearizable@takeover* change_delay@takeover", "a starved mixer; 2,000 rooms",
+	},
+	{"A takeover changes no announced part", "saved@takeover* numbers@takeover* forward@takeover* three_copies@takeover*", ""},
+	{"The quarantine keeps the doubtful, for the operator alone", "somewhere", "how much off-air media it has; other tokens"},
+	{"A track repeats nothing", "tracks_last", ""},
+	{"A phone does not play a kicked guest again", "", "all of it"},
+	{"API nodes serve as members do", "", "all of it"},
+	{"A recovery does not guess", "", "all of it; P67 has recoveries with one version"},
+	{"The status tells the truth", "", "all of it"}, // P180
+	{"The player takes no more than it shows", "", "all of it"},
 }
 
 func (p promise) restsOn(check, run string) bool {

@@ -20,7 +20,7 @@ type rendition struct {
 	Undecoded string
 }
 
-// A feedEvent is what docs/layouts.md calls an event in the feed.
+// A feedEvent is what docs/guides/layouts.md calls an event in the feed.
 type feedEvent struct {
 	Type, Data string
 	Time       float64

@@ -33,40 +33,51 @@ type trackList struct {
 	}
 }
 
-// askTracks insists on the list of tracks, or on a file, as the operator.
-func (r *room) askTracks(file string) (resp response, err error) {
+// askTracks insists on a list of tracks, or on a file, as the operator.
+func (r *room) askTracks(path string) (resp response, err error) {
 	if !eventually(func() bool {
 		resp = request{
-			method: "GET", path: "/rooms/" + r.log.ID + "/tracks" + file, token: r.admin,
+			method: "GET", path: "/rooms/" + r.log.ID + path, token: r.admin,
 		}.send(context.Background(), r.api(rand.IntN(6)))
-		r.expect("undenied", resp.status != 404, "control denies the tracks%s of room %s: %s", file, r.log.ID, gist(resp))
+		r.expect("undenied", resp.status != 404, "control denies %s of room %s: %s", path, r.log.ID, gist(resp))
 		return resp.status == 200
 	}) {
-		err = fmt.Errorf("reading the tracks%s of room %s: %d %.200s", file, r.log.ID, resp.status, resp.body)
+		err = fmt.Errorf("reading %s of room %s: %d %.200s", path, r.log.ID, resp.status, resp.body)
 	}
 	return resp, err
 }
 
-// readTracks downloads every track of a room with speakers.
-func (r *room) readTracks() (tracks []savedTrack, err error) {
+// readTracks downloads every file under "/tracks" or "/quarantine" of a room with speakers. If one fails, it returns those before it too.
+func (r *room) readTracks(path string) (tracks []savedTrack, err error) {
 	if r.log.Voices == nil {
 		return nil, nil
 	}
-	list, err := r.askTracks("")
+	list, err := r.askTracks(path)
 	for _, listed := range decode[trackList](list).Tracks {
-		r.track = cmp.Or(r.track, listed.Name)
-		file, err := r.askTracks("/" + listed.Name)
+		if path == "/tracks" {
+			r.track = cmp.Or(r.track, listed.Name)
+		}
+		file, err := r.askTracks(path + "/" + listed.Name)
 		if err != nil {
-			return nil, err
+			return tracks, err
 		}
 		t, err := demux(file.body)
 		if err != nil {
-			return nil, fmt.Errorf("track %s of room %s: %w", listed.Name, r.log.ID, err)
+			return tracks, fmt.Errorf("track %s of room %s: %w", listed.Name, r.log.ID, err)
 		}
 		t.Speaker = listed.Speaker
 		tracks = append(tracks, t)
 	}
 	return tracks, err
+}
+
+// lacksSpeech reports whether the feed and the tracks lack something that was heard, which is then looked for in the quarantine.
+func (r *room) lacksSpeech() bool {
+	recording.Lock()
+	defer recording.Unlock()
+	var v result
+	checkPreserved(r.rec, r.log, &v)
+	return v.Broken != nil
 }
 
 // readEarlyTracks reads the rooms' tracks before a restart or a recovery, and tries the tokens on those that are whole.
@@ -75,7 +86,7 @@ func (c *cell) readEarlyTracks(rooms []*room) {
 	readers.SetLimit(4)
 	for i, r := range rooms {
 		readers.Go(func() error {
-			tracks, err := r.readTracks()
+			tracks, err := r.readTracks("/tracks")
 			if r.log.EarlyTracks = append(r.log.EarlyTracks, tracks...); err == nil && r.log.WholeTracks && len(rooms) > 1 {
 				r.tryTracks(false, map[string]string{
 					"a guest":             r.request(r.lastHost()%2+1, "", "", "").token,

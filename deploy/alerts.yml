@@ -1,5 +1,5 @@
 # Prometheus alert rules. Scrape each node's --debug-addr at /metrics, with one job for each cell.
-# The first five groups follow the promises of docs/promises.md.
+# The first five groups follow the promises of docs/reference/promises.md.
 
 groups:
   - name: saved
@@ -9,6 +9,11 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} lacks packs that belong on it. If the count does not fall, bring the other stores back."}
+      - alert: KitelineZonesUnaudited
+        expr: kiteline_store_zones_unaudited > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has not checked its packs under the present zones, so a restart would wait for a lost zone. See its log."}
       - alert: KitelineLedgerRefused
         expr: kiteline_ledger_refused > 0
         labels: {severity: page}
@@ -112,16 +117,21 @@ groups:
         expr: max by (job, node) (kiteline_control_disk_fill) > 0.95
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "The disk of {{ $labels.node }} is short of bytes or inodes, and may close admission. See 'A full disk' in docs/operating.md."}
+        annotations: {summary: "The disk of {{ $labels.node }} is short of bytes or inodes, and may close admission. See 'A full disk' in docs/operations/monitoring.md."}
       - alert: KitelineDiskIsFull
         expr: max by (job, node) (kiteline_control_disk_full) == 1
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.node }} cannot write to its disk. With a second like it, feeds hold. See 'A full disk' in docs/operating.md."}
+        annotations: {summary: "{{ $labels.node }} cannot write to its disk. With a second like it, feeds hold. See 'A full disk' in docs/operations/monitoring.md."}
       - alert: KitelineNodeIsDown
         expr: max by (job, role) (kiteline_control_nodes{state=~"down|degraded"}) > 0
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "A {{ $labels.role }} is down or degraded, and the cell is living on its reserve."}
+      - alert: KitelineOneZoneHoldsTheLedger
+        expr: max by (job) (kiteline_control_zone_holds_ledger) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "One zone holds so many of the ledger's members that its loss would stop every feed. `kiteline node list` names it."}
 
   - name: queues
     rules:

@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"syscall"
 	"testing"
@@ -56,9 +57,15 @@ func (c *manualCell) awaitNoBacklog() {
 	eventually(c.t, "the mixers' spools and the relays' logs to be emptied", func() bool {
 		return !slices.ContainsFunc(c.ofRole(ledger.Mixer, ledger.Relay), func(n *manualNode) bool {
 			files, _ := os.ReadDir(filepath.Join(n.dir, spool.Folder)) // There may never have been one.
-			return n.running() && len(files)+archivesOf(n) > 0
+			return n.running() && (len(files)+archivesOf(n) > 0 || n.holdsOverdueMedia())
 		})
 	})
+}
+
+// holdsOverdueMedia reports whether a relay's log has any in memory. That is in no archive yet while the relay's tail covers it.
+func (n *manualNode) holdsOverdueMedia() bool {
+	metrics, _ := tryDownload("http://" + n.debugAddr() + "/metrics")
+	return regexp.MustCompile(`\nkiteline_relay_log_memory_bytes [1-9]`).Match(metrics)
 }
 
 // throughAnOutageOfTheStores has something befall a room's mixer 10 s into an outage of 18 s.

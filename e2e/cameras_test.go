@@ -207,7 +207,7 @@ func TestAMixerWhoseCodecStartedSlowlyOnceStillMixesRealRooms(t *testing.T) {
 }
 
 // One mixer loses most of its core to other programs, and another is idle on a core of its own.
-// docs/control.md says that a mixer whose parts wait over 600 ms is degraded, and that its rooms move.
+// docs/design/control.md says that a mixer whose parts wait over 600 ms is degraded, and that its rooms move.
 //
 //e2e:cores 4
 func TestARealRoomLeavesAMixerThatIsShortOfCPU(t *testing.T) {

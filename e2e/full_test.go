@@ -20,7 +20,7 @@ import (
 	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
-// These tests follow "A full disk" in docs/operating.md.
+// These tests follow "A full disk" in docs/operations/monitoring.md.
 
 // awaitOutput repeats one of the operator's commands until what it prints matches a pattern.
 func (c *cell) awaitOutput(command, pattern string) {

@@ -62,6 +62,22 @@ func (c *chartCell) awaitOnlyPodsListed() {
 	})
 }
 
+//e2e:shared 3
+func TestTheChartGivesALargeCellFiveMembersAndAPINodes(t *testing.T) {
+	const apiNodes = "127.0.0.1:8082"
+	c := installChart(t, "rooms=1000", "api.publicURL=http://"+apiNodes, "relay.replicas=1", "mixer.replicas=1", "edge.replicas=1",
+		"control.args={--admission=off}")
+	c.kube.expose("show-api", apiNodes)
+	if members := must(c.operator.Members(t.Context())).Members; len(members) != 5 || len(c.kube.podsOf("show-api")) != 2 {
+		t.Errorf("there are %d API nodes, and the members are %v", len(c.kube.podsOf("show-api")), members)
+	}
+	r, _ := c.emptyRoom()
+	detail := must(api.NewClient([]string{"http://" + apiNodes}, r.HostToken, nil).Room(t.Context(), r.ID))
+	if !slices.Equal(slices.Compact(detail.Control), []string{"http://" + apiNodes}) || !slices.Equal(detail.Fallback, c.API) {
+		t.Errorf("clients are given %v, and the fallback %v", detail.Control, detail.Fallback)
+	}
+}
+
 //e2e:cores 4
 func TestTheChartsCellScalesDrainsAndFollowsItsPods(t *testing.T) {
 	c := installChart(t, "relay.replicas=1", "mixer.replicas=1", "edge.replicas=1", "relay.cores=2", "mixer.cores=2", "relay.storage=",

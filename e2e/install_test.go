@@ -17,7 +17,7 @@ import (
 func TestAReleaseArchiveRunsARealShow(t *testing.T) {
 	dir := t.TempDir()
 	runScript(t, "..", `tar -xzf "$(go run ./scripts/release -o "$DIR")" -C "$DIR" --strip-components 1`, "DIR="+dir)
-	runScript(t, dir, `test -s docs/operating.md; test -s deploy/alerts.yml; grep -q go.etcd.io/raft THIRD-PARTY-NOTICES.txt`)
+	runScript(t, dir, `test -s docs/operations/operating.md; test -s deploy/alerts.yml; grep -q go.etcd.io/raft THIRD-PARTY-NOTICES.txt`)
 	runInstalledShow(t, dir)
 }
 

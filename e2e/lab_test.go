@@ -62,7 +62,7 @@ func readReport(path string) (r report.Report) {
 	return r
 }
 
-// machineWasLate matches the report of a run that is invalid by docs/scenarios.md, for the lab's own lag or for the host's steal.
+// machineWasLate matches the report of a run that is invalid by docs/reference/scenarios.md, for the lab's own lag or for the host's steal.
 var machineWasLate = regexp.MustCompile(`scheduling lag|between regions over \S+ late|the host stole \d+% of the cores of`)
 
 // onlyLate reports whether a run is invalid because the machine was late, and for no other reason.
@@ -199,7 +199,7 @@ func playSmallIn(t *testing.T, parent, name string) {
 		return runLab(t, "run", "../scenarios/extra/small-"+name+".yaml", "--dir", dir, "--report", path)
 	}
 	code, output := run()
-	if onlyLate(code, output) { // docs/scenarios.md has an invalid run repeated.
+	if onlyLate(code, output) { // docs/reference/scenarios.md has an invalid run repeated.
 		t.Log(output)
 		code, output = run()
 	}

@@ -86,7 +86,7 @@ func seatPion(t *testing.T, c *cell, profiles ...dtls.SRTPProtectionProfile) {
 	}
 }
 
-// newPeer returns a PeerConnection with the sections that docs/speakers.md asks for.
+// newPeer returns a PeerConnection with the sections that docs/guides/speakers.md asks for.
 func newPeer(profiles []dtls.SRTPProtectionProfile) (*webrtc.PeerConnection, [media.Kinds]*webrtc.TrackLocalStaticRTP) {
 	var settings webrtc.SettingEngine
 	settings.SetIncludeLoopbackCandidate(true) // the cell is on loopback

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -200,6 +201,9 @@ func TestNoQuarantinedFrameIsForwardedMixedOrInATrack(t *testing.T) {
 	mute()
 	c.node(placed.Relay).start()
 	awaitReady(c.node(placed.Relay))
+	for source := range mutings { // The end takes both guests off the air too, and its answer waits for no relay that is slow to hear of it.
+		mutings[source] = append(mutings[source], muting{time.Now().UnixNano(), math.MaxInt64})
+	}
 	c.end(id)
 	c.awaitNoBacklog()
 
@@ -208,8 +212,8 @@ func TestNoQuarantinedFrameIsForwardedMixedOrInATrack(t *testing.T) {
 		quarantine.addSaved(must(track.Parse(bytes.NewReader(file))))
 	}
 	// A relay forwards a frame at once, and a mixer may find only later that the frame is too near a mute to verify.
-	// So a frame from the last second on air may be both in the quarantine and elsewhere, as may one from before a listener's relay
-	// had to know of the mute. Any other that is in both has leaked.
+	// So a frame from the last second on air may be in the quarantine and also have been heard or mixed, as may one from before
+	// a listener's relay had to know of the mute. Any other that is in both has leaked. A track may have only a part of such a frame.
 	lastOnAir := func(f taggedFrame, orUnanswered bool) bool {
 		return slices.ContainsFunc(mutings[f.Source], func(m muting) bool {
 			return m.asked-int64(time.Second) <= f.Captured && (f.Captured < m.asked || orUnanswered && f.Captured < m.answered)
@@ -227,7 +231,12 @@ func TestNoQuarantinedFrameIsForwardedMixedOrInATrack(t *testing.T) {
 	inFeed := c.framesInFeed(id)
 	expectNone("the feed", inFeed, false)
 	for _, guest := range guests {
-		inTrack := new(frameSet).addSaved(c.savedTrack(id, guest.who))
+		frames := c.savedTrack(id, guest.who)
+		inTrack := new(frameSet).addSaved(frames)
+		partial := func(f track.Frame) bool { return f.Codec == media.H264 && !synthetic.IntactSavedShot(f.Data) }
+		if both := quarantine.where(new(frameSet).addSaved(slices.DeleteFunc(frames, partial)).has); len(both) > 0 {
+			t.Errorf("the track of speaker %d has %d quarantined frames whole, such as %+v", guest.who, len(both), both[0])
+		}
 		expectNone(fmt.Sprint("the track of speaker ", guest.who), inTrack, false)
 		ofGuest := func(f taggedFrame) bool { return f.Source == speaker.Source(id, guest.who) && !lastOnAir(f, true) }
 		kept, mixed, saved := len(quarantine.where(ofGuest)), len(inFeed.where(ofGuest)), len(inTrack.where(ofGuest))

@@ -149,6 +149,22 @@ func partsIn(name feed.PackID, data []byte, id room.ID) (next feed.Part) {
 	return next
 }
 
+// nextPart returns the first part of a live room that has not been announced.
+func (c *cell) nextPart(id room.ID) feed.Part {
+	_, hint, _ := strings.Cut(string(download(c.t, c.file(id, "index.m3u8"))), "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=")
+	var segment, index feed.Part
+	must(fmt.Sscanf(hint, `"%d.%d.m4s"`, &segment, &index))
+	return segment*feed.PartsPerSegment + index
+}
+
+// awaitUncommitted waits until a mixer that has no ledger has saved a part that was not announced, and all else that it will.
+// It should save no part that a kick could refuse, so the rest of the wait is to show that it does not.
+func awaitUncommitted(t *testing.T, unannounced feed.Part, saved func() feed.Part) {
+	t.Helper()
+	eventually(t, "an uncommitted part to be saved", func() bool { return saved() > unannounced })
+	time.Sleep(2 * feed.SegmentDuration)
+}
+
 // removeHead takes a room's head out of the ledger, behind the cell's back.
 func (c *manualCell) removeHead(id room.ID) {
 	flags := node.Flags{Join: c.join}
@@ -246,14 +262,13 @@ func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
 	before := c.announced(kicked)
 	kickedAt := kickBehindTheStores(2, stores[:2]...).Add(api.HedgeAfter) // An answer would be overdue by then.
 	announced, _ := c.segments(kicked)
+	next := c.nextPart(kicked)
 	spoken := time.Now() // The kick is in force, and no later part can be recovered.
 	attested := spoken.Add(2 * time.Second)
 	c.awaitAttested(kicked, attested)
 	killNodes(controls...)
 	signalNodes(syscall.SIGCONT, stores[:2]...)
-	eventually(t, "a whole uncommitted segment to be saved", func() bool {
-		return savedParts(stores[0], kicked).Segment() > uint64(announced)
-	})
+	awaitUncommitted(t, next, func() feed.Part { return savedParts(stores[0], kicked) })
 	wipe(controls...)
 	startNodes(append(controls, stores[2])...)
 	stores[2].awaitLog("refusing the ledger")
@@ -363,11 +378,12 @@ func (c *cell) recoverOnS3(s3 ceph, kept recordings, deleted room.ID) {
 		kickedAt := time.Now()
 		giveUp()
 		announced, _ := c.segments(live)
+		next := c.nextPart(live)
 		for _, dir := range controls {
 			check(syscall.Kill(c.pid(filepath.Base(dir)), syscall.SIGSTOP))
 		}
 		check(s3.gateway.Signal(syscall.SIGCONT))
-		eventually(t, "a whole uncommitted segment to be saved", func() bool { return s3.savedParts(live).Segment() > uint64(announced) })
+		awaitUncommitted(t, next, func() feed.Part { return s3.savedParts(live) })
 		c.stop()
 		// On S3 no node needs its disk, so the bucket is the only witness.
 		for _, dir := range must(filepath.Glob(filepath.Join(c.dir, "*-?"))) {

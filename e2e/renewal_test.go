@@ -43,7 +43,7 @@ func TestASpeakerWhoseTokenHasRunOutOutlivesAControlNode(t *testing.T) {
 	}
 }
 
-// The steps are those of "Rotating the secret" in docs/operating.md.
+// The steps are those of "Rotating the secret" in docs/operations/operating.md.
 //
 //e2e:shared 3
 func TestASeatedSpeakerOutlivesARotationOfTheSecret(t *testing.T) {

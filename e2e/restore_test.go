@@ -343,7 +343,8 @@ func TestAForcedLedgerThatTheStoresRefuseIsNotServed(t *testing.T) {
 	app.told()
 }
 
-// The operator follows docs/operating.md: a backup, a recovery after the loss of the control disks, and one after the loss of all.
+// The operator follows docs/operations/recovering.md: a backup, a recovery after the loss of the control disks,
+// and one after the loss of all.
 //
 //e2e:shared 3
 func TestTheRunbooksRestoreACellUnderItsApplication(t *testing.T) {

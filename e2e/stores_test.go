@@ -36,7 +36,7 @@ func (n *manualNode) awaitWhole() {
 	})
 }
 
-// backUpStore follows "Backing up" in docs/operating.md, and starts the store again.
+// backUpStore follows "Backing up" in docs/operations/recovering.md, and starts the store again.
 func (c *manualCell) backUpStore(n *manualNode) (backup string) {
 	n.awaitWhole()
 	c.run("node drain " + n.name)

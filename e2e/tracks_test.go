@@ -185,7 +185,8 @@ func TestAWholeTrackObeysAMuteAndAKickAndLastsAsLongAsItsRecording(t *testing.T)
 	for kind, frameTags := range c.savedFrameTags(r.ID, guest.Speaker) {
 		for i, s := range frameTags {
 			if muted <= s.Captured && s.Captured < unmuted || kicked <= s.Captured {
-				t.Fatalf("%v frame %d is from off air", media.Kind(kind), s.Index)
+				t.Fatalf("%v frame %d is from off air: %v after the mute, %v after the unmute and %v after the kick", media.Kind(kind), s.Index,
+					time.Duration(s.Captured-muted), time.Duration(s.Captured-unmuted), time.Duration(s.Captured-kicked))
 			}
 			if before := frameTags[max(0, i-1)]; i > 0 && s.Index != before.Index+1 && (s.Captured < muted) == (before.Captured < muted) {
 				t.Errorf("the %v goes from frame %d to %d", media.Kind(kind), before.Index, s.Index)
@@ -225,18 +226,18 @@ func TestSpeechThatANarrowedUplinkDelaysIsInTheFeedOrTheSpeakersTrack(t *testing
 	var sent, bytesPerSecond, droppedAudio int
 	var free time.Time // when the queue will be empty
 	n := c.newNetwork(scenario.Link{Delay: 20 * time.Millisecond}, 1)
-	n.uplink = func(datagram []byte) (queued time.Duration, passes bool) {
+	n.uplink = func(datagram []byte, sentAt time.Time) (queued time.Duration, passes bool) {
 		if sent += len(datagram); bytesPerSecond == 0 {
-			return max(0, time.Until(free)), true
+			return max(0, free.Sub(sentAt)), true
 		}
-		if queued = max(0, time.Until(free)) + time.Duration(len(datagram))*time.Second/time.Duration(bytesPerSecond); queued > time.Second {
+		if queued = max(0, free.Sub(sentAt)) + time.Duration(len(datagram))*time.Second/time.Duration(bytesPerSecond); queued > time.Second {
 			const opus, redundant = 111, 63 // Chromium's payload types
 			if kind := datagram[1] & 0x7F; datagram[0]>>6 == 2 && (kind == opus || kind == redundant) {
 				droppedAudio++
 			}
 			return 0, false
 		}
-		free = time.Now().Add(queued)
+		free = sentAt.Add(queued)
 		return queued, true
 	}
 	locked := func(f func()) { n.mu.Lock(); defer n.mu.Unlock(); f() }

@@ -84,7 +84,7 @@ func TestWhatFormat7StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 7) }
 //e2e:shared 2
 func TestWhatFormat8StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 8) }
 
-// upgradeFrom takes the steps of "Upgrading across a format" in docs/operating.md. Its archive holds the folders of a cell
+// upgradeFrom takes the steps of "Upgrading across a format" in docs/operations/upgrading.md. Its archive holds the folders of a cell
 // that the last build of a format ran and stopped, and what that cell answered.
 // If KITELINE_OLD names such a build, the archive is made anew.
 func upgradeFrom(t *testing.T, version int) {

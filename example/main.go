@@ -1,5 +1,5 @@
 // This program runs a private show. A host sends two files, a guest listens, a viewer saves the feed, and the
-// webhook's deliveries are printed. docs/packages.md says how to run it.
+// webhook's deliveries are printed. docs/guides/packages.md says how to run it.
 package main
 
 import (

@@ -1,11 +1,11 @@
 # The journal
 
 One file for each decision: the problem, what we tried, the figures, and what we got wrong. [runs/](runs/README.md) has the
-results of the scenarios.
+results of the scenarios, and [one table](where-the-time-goes.md) says where the main job's time goes.
 
 ## Bugs
 
-[bugs/](bugs) has a file for each: how it showed, what caused it, the fix or the attempt, its cost, and the test. [audits/](audits/README.md) has the
+[The index of bugs](bugs/README.md) lists them by role and status. Each has a file: how it showed, what caused it, the fix or the attempt, its cost, and the test. [audits/](audits/README.md) has the
 tables of promises that held or broke.
 
 ## The baseline
@@ -29,7 +29,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 | 2 [Mixer failover](mixer-takeover.md) | replay from the relay: no hold | fresh keyframes: a hold of 1.7 s. A hot mixer: 130 ms sooner for 30% more CPU | `62ab2ae` |
 | 3 [Repair](repair.md) | parity up, resends down: p99 256 ms for 21% more bytes | resends alone: 338 ms for 22%. Parity both ways: 236 ms for 58% | `115fd28` |
 | 4 [Sending](sending.md) | padded trains, a tick of 10 to 80 ms: 3.7 µs a packet or less | single datagrams: 7.7 µs. A tick of at most 50 ms: a tenth more CPU, for 20 ms less at p99 | `7ce7194`, `d97e446` |
-| 5 [Commits](commits.md) | a key per room: 3.4 cores of etcd at 20,000 rooms | a record per pack: 2.8, but each edge pays for every room | `e2af7cc` |
+| 5 [Commits](commits.md) | a key per room, until [the commit log](commit-log.md): 3.4 cores of etcd at 20,000 rooms | a record per pack: 2.8, but each edge pays for every room | `e2af7cc` |
 | 6 [Admission](admission.md), provisionally | a benchmark and a brake: no state to go wrong, but about 520 rooms of `main.yaml` on an EPYC, and too many on a Xeon | a price corrected by measured CPU: 640 rooms, with no slack planned | `0b07b85` |
 | 7 [Failover with no warm standby](cold-failover.md) | handshakes in turns: a hold of 0.8 s after 3 s of warning, and 2.0 s with none | resumption, which Chromium can do: 1.6 and 1.8 s, and no forward secrecy | `3e60dd2` |
 | 8 [Repair for stock clients](stock-repair.md) | retransmissions led by transport-cc, and FEC for late frames: p99 342 ms for 29% more bytes | FEC for every frame: 326 ms for 61%. Answering NACKs alone: 412 ms for 41% | `92874fd`, `a0591f1` |
@@ -58,6 +58,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [One answer](one-answer.md) for each seat change, by compare-and-swap, with no leader among the control nodes.
 - [Mutes](mutes.md): the speaker, the host and the operator have one each.
 - [One queue](one-queue.md) in the relay gives each packet one of three verdicts, and quarantines what stays unverified.
+- [Proof of the seats](proof-of-seats.md) is what lets a relay drop off-air media, however late it hears of an unmute.
 - [Backstage](backstage.md): one notion of on air for backstage, rehearsals and muted video.
 - [Kubernetes](kubernetes.md): a node drains itself on SIGTERM only if it is told to, and the cell forgets disposable nodes.
 - [Webhooks](webhook-ids.md) carry one event each, so that a retry keeps its id.
@@ -74,16 +75,21 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Absence](absence.md) counts only while every relay of a room keeps reporting it.
 - [The status](status.md): each cell judges its own health, and no page goes by the browser's clock.
 - [Invitations](invitations.md): the service remembers the names of guests who have no seat, and which seats are encoders'.
+- [A blackout](blackout.md): where the time goes after all control nodes have lost power, and why a member's log is one file.
+- [Harm](harm.md): rooms move for harm that lasts, a tenth at a time, and no faster than the other nodes can take them.
 - [Health](health.md): heartbeats go straight to control, and a signal counts against a node only if it is low on the others.
 - [A site](sites.md) is a preference and reserves nothing, so it does not serialize admission.
 - [Rebalancing](rebalancing.md) names the next primary at once, and takes 15 s where it took minutes.
 - [Fewer rules](fewer-rules.md): which of the timing rules could go, and what breaks without the rest. 252 named durations became 216, and not 190.
 - [Plain words](plain-words.md): the coined words of older entries and what replaced them, the limit on lines, and why 404 named durations are left, and not 220.
+- [API nodes](api-nodes.md) hold the signaling streams, and the members are only a fallback.
+- [The backbone run](backbone.md) is the lab with stand-ins for all that carries media.
 - [Control under pressure](control-under-pressure.md) starts a few requests in each round of the scheduler, and nobody gives up on a node that is only slow.
 - [A starved ledger](a-starved-ledger.md) flushes its database seldom and gets only full packs; a window in the mixers was not needed.
 - [Twelve thousand at once](twelve-thousand-at-once.md): a draining relay stays the standby, and speakers with none are still late.
+- [A reconnection costs 4.5 ms](cost-of-a-reconnection.md) in relay, control and client together, against a roofline of 1.5, and so `cold.yaml` fills its machine.
 - [A busy host](a-busy-host.md) stalls viewers when it fills the cores of control, stores and edges. An edge waits for stores that are only behind.
-- [Admission](admission.md) goes by a benchmark that each node runs once, with a brake on lateness (trade-off 6). A node with rooms then goes by [its measured speed](admission-by-measured-speed.md) (trade-off 12).
+- [Admission](admission.md) goes by a benchmark that each node runs once, with a brake on lateness (trade-off 6). A node with rooms then goes by [its measured speed](admission-by-measured-speed.md) (trade-off 12), which is [what its rooms will cost when it is full](what-a-full-relay-costs.md).
 - [An allowance for each room](allowance.md): twice its price, or a loan from what its node has not booked.
 - [Fences](fences.md): only an exit refuses a commit, and openings race in eight lanes.
 - [One room clock](one-room-clock.md) for the whole cell.
@@ -94,6 +100,9 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The codec's sandbox](codec-sandbox.md) is a seccomp allowlist, and without one there are no real rooms.
 - [A relay that has lost a room](lost-rooms.md) falls silent after 2 s, and logs until its connections hang up or for 30 s more.
 - [The packet log](packet-log.md) is the only replicated copy of unsaved media, has a write-ahead tail, and is kept on disk when a commit is overdue.
+- [A late commit causes no copy](late-commits.md): the store shares the histories' pages, writes only what the tail does not cover, and replays each packet once.
+- [Replays get a share of each loop's time](replay-share.md), in the order of their rooms' deadlines. A dead mixer gets nothing, and the heap is touched ahead.
+- [A loop's step ends after 5 ms of ticks](short-steps.md), since rooms that are ticked together stay together. That gains 13 ms of the speakers' p99.
 - [One rule for cutting](one-rule-for-cutting.md): a room lists its sources, and one pure function decides from their watermarks.
 - [Saved tracks](saved-tracks.md): a mixer saves each packet that the mix has no receipt for, for 5% more bytes.
 - [The quarantine](quarantine.md): mixers and stores keep apart what they cannot date, and a mixer reads the air log only on demand.
@@ -105,6 +114,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Capture times](capture-times.md): relays report bounds, and one estimator for each speaker places the frames.
 - [Encoders](encoders.md) that we did not write: what GStreamer met, and what a send-only connection is spared.
 - [A speaker's own devices](devices.md) are in the room's order, and audio never stops.
+- [Phones](phones.md): the speaker runs on any WebRTC stack that the application passes in, and only then without the gate.
 - [Keyframe requests](keyframe-requests.md) have a local limit, and each is three FIRs.
 - [Simulcast](simulcast.md): a slot changes layer at a new keyframe, and a mixer by a replay from an old one.
 - [A speaker's uplink](uplink.md) is measured by the relay, so video gives way to speech, and does not depend on the downlink.
@@ -114,10 +124,14 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [A relay and its mixer together](relay-and-mixer-together.md) take nothing with them: the standby has a copy.
 - [A relay that lacks CPU](falling-behind.md) gives up listeners' video, then incoming video, and keeps audio.
 - [A relay's cost](relay-cost.md): its memory fell by a quarter, and nothing that we tried halves its CPU.
+- [How much delay a busy loop spends](pace.md): retransmissions that wait for the tick, and the stock tick.
+- [Receiving](receiving.md): what a packet costs before it is forwarded, and why a full loop stood idle.
+- [What is left to save in sending](cost-of-sending.md): the kernel and AES-GCM, and exact prefetching.
 - [Prefetching](prefetching.md) a batch's speakers takes an eighth off a relay.
 - [Our own SRTP](own-srtp.md), and what it really gained.
 - [Aligning](aligning.md) free-running cameras to a fixed grid.
-- [The mixer's CPU](mixer-cpu.md) is 1.2 to 1.3 times its fixed work, and it keeps one copy of each packet.
+- [The mixer's CPU](mixer-cpu.md) is 1.35 times its fixed work. It keeps one copy of each packet, and lateness adds no work.
+- [One deadline](one-deadline.md), when a room's viewers run dry, orders a mixer's cutting and packing.
 - [A storm of takeovers](a-storm-of-takeovers.md): seven things between 2,000 rooms and their new mixer.
 - [Layouts](layouts.md) are rendered once in the mixer and painted in the codec, and timed messages are committed with the parts.
 - [The real engine](real-engine.md) runs its codec in a process for each room.
@@ -149,12 +163,16 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Recovery](recovery.md) rebuilds the ledger from checkpoints and tombstones in the packs.
 - [A recovery only appends](a-recovery-only-appends.md), and a writer from before it saves nothing.
 - [Two stores](two-stores.md) cannot go on with one, and keep the first promise.
-- [An edge polls](edge-polls.md) when a part is due, and does not watch.
+- [An edge polls](edge-polls.md) when a part is due, and watches only [rooms that are late](late-rooms-at-the-edge.md).
+- [Zones](zones.md): which cells demand two, and when a restart may do without one.
+- [An edge reads heads through the logs](edges-and-the-log.md) without letting a poll wait for the stores.
 - [Another cell's feed](another-cells-feed.md) is fetched from that cell's edges, as a CDN would.
 - [Outages](outages.md): the mixer keeps a backlog, the recording misses nothing, and viewers jump.
+- [A commit log for each mixer](commit-log.md) takes the heads out of the ledger.
 - [The watch page on a machine with no network](watch-page-offline.md): only the edges' answers count, and not the browser's word that it is offline.
 - [A new viewer's first picture](first-picture.md) has one long wait, not three.
 - [A lane past net/http](edge-lane.md) takes a third off an edge's CPU.
+- [What a viewer costs](cost-of-a-viewer.md): connections that wake nobody, and have no goroutine.
 - [Clips, thumbnails, and an hour that opens at once](usable-recordings.md) come from the feed's index and its bundles.
 - [An indexed download](an-indexed-download.md) is made from sample tables in the feed's index pages.
 - [An edge's own HTTP/2](edge-http2.md) writes a part in one system call, and lets a slow client give one up.
@@ -177,6 +195,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The tests after format 8](the-tests-after-format-8.md): the same again, with the faults that the manual had dropped.
 - [Tests that fail by chance](failures-by-chance.md): a cut that leaked, what 1,826 runs found, and the thinnest margins.
 - [Amplifying rare races](amplifying-races.md) with pauses and sleeps, and why each test has a tmpfs.
+- [Chance in virtual time](chance-in-virtual-time.md): a cheap way to shuffle goroutines, what it found, and the thinnest margins that remain.
 - [Races in the tests](races-in-the-tests.md): what reading them and delaying their goroutines found, and why hls.js holds at the death of its edge.
 - [Sharing cores](sharing-cores.md): which tests need cores of their own, and what each step toward a suite of 20 minutes gained.
 - [Bounds on known bugs](bounds-on-known-bugs.md): what the tests that are expected to fail used to let pass, and the figures behind each bound.
@@ -193,6 +212,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The simulation](simulation.md), and what its faults and overloads found.
 - [Odd and random scenarios](odd-scenarios.md).
 - [A late mute](a-late-mute.md): a control node with a bad link sends its speakers away sooner.
+- [The faults that the documents admitted](admitted-faults.md), [checks that demand more](checks-that-demand-more.md) and [the promises, tried](promises-tried.md) are reviews of the documents and the tests.
 - [The independent audit](audit.md).
 - [The soak](soak.md), and what a burst left behind.
 - [Fuzzing](fuzzing.md).

@@ -1,5 +1,7 @@
 # What collapses when a host takes a third of the CPU?
 
+**The rule.** An edge waits longer for a store that is only behind, while its other fetches succeed. Control, stores and edges need spare cores, since viewers stall when a busy host fills them.
+
 ## The problem
 
 One run of `stock.yaml` (seed 25005) stalled its viewers for 57 s on a busy host. Its report was not kept, so we did not know whether a safety clause had broken too.

@@ -1,5 +1,8 @@
 # How does the lab carry 13,200 speakers in ten cores?
 
+**The rule.** Speakers share a loop and a socket. Each takes its packets in batches, no later than its link's least delay, and does what it would have done
+one packet at a time ([incoming.go](../internal/rtc/speaker/incoming.go)). No saving may change what the servers are sent, or add lag.
+
 ## The problem
 
 On `storm.yaml` the lab took 15 of the machine's 32 cores, over 1 ms for each second of a thin speaker. Such a speaker gets
@@ -83,3 +86,40 @@ Every datagram has its own jitter, so none can share a trip through the kernel w
 | Not kept: thin loops of 800 alone | 2%, within the noise. |
 
 So 4,000 thin rooms would still take the lab about 17 cores, and were not run.
+
+## A third try
+
+On a Xeon the lab took 12 ms for each second of a standard room, 17 for a stock one and 3.4 for a thin one. **It is now only a little cheaper.** What is left is in the table below,
+and none of it can go while every datagram passes through the kernel, is opened, and is checked.
+
+| standard rooms, % | sending, in the kernel | reading, in the kernel | SRTP | checking payloads | repair and decoding | capture | viewers and probes | Go's scheduler |
+|---|---|---|---|---|---|---|---|---|
+| | 21 | 7 | 11 | 5 | 14 | 10 | 12 | 4 to 8 |
+
+**Lookahead.** Nothing that a speaker does about a packet reaches the relay in under the link's delay, 40 ms. So the loop lets packets collect for 30 ms, and then
+has the speaker take them with the clock set back for each. Handshakes and checks are still taken on time, and so are captures, so the lab's lag means what it did.
+`TestASpeakerThatLooksAheadDoesAllTheSameAtTheSameTimes` compares every byte sent and every frame played, to the millisecond, with a speaker that has no lookahead.
+One thing differs from before. A frame is now stamped with the turn in which it was due, unless the loop is over 10 ms late, so measured delays are 1 to 4 ms shorter.
+
+The loops alone were timed in virtual time, two builds at once on one core, which repeats within 1%. Whole labs ran side by side on the same eight cores. Each figure is one run.
+
+| change | loops alone: standard, stock, thin | the whole lab |
+|---|---|---|
+| Lookahead, with packets read in place | −8%, −9%, −4 to −6% | |
+| A playlist's known segments are not parsed again; unplayed frames are filed once a second | | parsing had been 8% of a thin lab |
+| Both of those | | −2.5%, −5.8%, −0.4% |
+| Buffers by size, and prefetching the history | −1%, −2%, −1% | |
+| Not kept: a turn every 2 ms | | −2.4%, for 1 ms more lag |
+| Not kept: one loop for 630 speakers, in place of four | | −14%, with a lag of 186 ms |
+| Not kept: sleeping in the kernel, past Go's scheduler | | no gain |
+| Not kept: prefetching each speaker's tracks just before its visit; smaller batches of passages | within 1.5% | |
+| Not kept: no prefetching for a visit | +9%, +15%, +11% | |
+| Not kept: no prefetching of a datagram that is about to be sent | +3%, +3%, +2% | |
+
+**Memory.** A worker collects at five times its live heap, and had begun to touch all of that ahead, though few runs get so far. It now touches 256 MB beyond what it has used.
+
+**Wrong guesses.**
+
+- That a tenth as many visits would halve the cost of receiving. Prefetching had already hidden most of the misses, and a packet's 400 ns of repair and decoding are mostly instructions.
+- That waking a thousand times a second was much of the cost. Half as many turns saved 2.4%.
+- We did not build a packet socket with a transmit ring, which might save 8%. It would have to repeat the lab's cuts and detours, and would change what a relay's reads cost.

@@ -1,5 +1,7 @@
 # Why did a speaker go unheard for a second while the leader was degraded?
 
+**The rule.** A control node closes its signaling streams when it has had no prompt news for half a second, and its member has lately been far slower than another.
+
 ## The problem
 
 At 47da469, `degraded-badly.yaml` lost 1.1 s of one guest's sound at their host, from 3.5 s after the leader's links turned bad. That run's

@@ -1,5 +1,7 @@
 # Why did a speaker seem to see nothing for 8 s?
 
+**The rule.** A listener who comes back to a relay is resent nothing from before they left.
+
 One run of `zombies.yaml`, with seed 411, had a speaker gap of 8.3 s, and broke no promise. We took it to belong to the time without a majority, whose hold was as long.
 That run's record was not kept. The same seed with 60 rooms gave 8.5 s, in a run that was invalid because the lab lagged by 28 ms, and its record shows something else.
 

@@ -1,5 +1,7 @@
 # How can 50,000 viewers be honest and cheap?
 
+**The rule.** Each of the lab's viewers has a connection of its own, downloads every byte and plays in real time. It uses a small HTTP client of ours, and its player has no timer.
+
 ## The problem
 
 A viewer must have its own connection, download every byte and play in real time. A thin one makes four requests a

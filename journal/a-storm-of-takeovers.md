@@ -1,5 +1,7 @@
 # What slows the takeover of 2,000 rooms?
 
+**Replaced** by three later rules: [a late commit causes no copy](late-commits.md), [replays get a share of each loop](replay-share.md), and [one deadline](one-deadline.md) orders the work.
+
 ## The problem
 
 A player stalls once announcements are about 2.25 s apart. Up to 0.6 s of that is the last part's length and 0.45 s the

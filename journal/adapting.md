@@ -28,6 +28,23 @@ With that the test had no stall, and was at most 3.3 and 3.6 s behind. When its 
 
 On 0.2 Mbit/s the player stalled once, went on with the sound alone, and had the picture back 15 s after the link was. We tried that once, and no test covers it.
 
+### Why a fall still leaves so little
+
+Three later runs of the test, on cores of its own, were 3.6, 3.9 and 3.8 s behind after the fall, where the limit is 4. So we traced every download through falls at random moments, with four viewers on six cores.
+
+**Giving up a part saves nothing on HTTP/2.** The edge writes up to 196 KB in one batch, which is a whole part in 720p, and a batch cannot be taken back. It writes single frames only to a client that has
+made a write wait, and the test's link of 5 Mbit/s evidently does not. So the smaller part's headers come 1.0 to 1.4 s after its request. Meanwhile the player asks a second edge, whose copy shares the link.
+
+| variant | falls | most behind, s | least buffer, s | slowed for, s |
+|---|---|---|---|---|
+| As it is | 16 | 3.7 to 3.9 | 0.23 to 0.46 | 1.1 to 1.9 |
+| The player asks no second edge while a part that it gave up may still be arriving | 15 | 3.6 to 3.9 | 0.27 to 0.59 | 0.6 to 1.7 |
+| The edge keeps 16 KB unsent, and not 64 | 16 | 3.6 to 3.9 | 0.20 to 0.54 | 0.9 to 1.8 |
+| That, and one frame to a batch for every client | 16 | 3.4 to 3.7 | 0.72 to 1.05 | 0 to 0.5 |
+
+None is in the product. The second and third rows leave the worst fall as it was, and the second brings the wait within 20 ms of the 1.5 s after which a request is made anew.
+The last row removes the cause, but gives up [the batches](edge-http2.md) that make HTTP/2 cheap, at a cost that we did not measure. Batches that follow each connection's delivery rate should give both, and were not tried.
+
 ## Stock players
 
 **Backup variants or content steering.** hls.js turns backup variants into pathways by itself, and needed nothing more. Steering would add a manifest for every

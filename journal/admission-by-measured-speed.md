@@ -1,8 +1,7 @@
 # Admission's slack: a fixed share, or one that follows the host? (trade-off 12)
 
-**The rule.** Each relay and mixer divides the prices of the work that it does by the CPU that it uses, over three seconds, and takes off half of
-how much that wavers from second to second. The figure replaces its benchmark once it is higher, or once the node is 40% busy and it is over a tenth lower. New rooms go by the latest figure, and guests and placement by the best.
-The loser, a fixed 62% of the benchmark with no cap, is commit aa99a31d.
+**The rule.** Each relay and mixer divides the prices of the work that it does by the CPU that it uses, and the figure replaces its benchmark once it is higher, or once the node is 40% busy.
+The loser, a fixed 62% of the benchmark with no cap, is commit aa99a31d. This entry has the first gauge. [A later one](what-a-full-relay-costs.md) has today's, which replaced its trust of 1.17, its window of 3 s and its rule for guests.
 
 ## The problem
 

@@ -8,7 +8,7 @@ Each relay and mixer benchmarks its own hot path once, and registers the result 
 in CPU time and bytes. It is admitted if the prices fit every set of cores and every link after the worst loss of a node, machine or zone, with the relays at most [54% busy](bugs/a-full-cell-left-too-little-slack.md).
 A relay's benchmark counts for at most 210 rooms a core, less 8% for [the standby's copy of the video](relay-and-mixer-together.md), and synthetic rooms are booked at up to a quarter more where the relays report stock clients.
 No room opens while most relays or most mixers report that they are late. No price is learned while the cell runs, but [rooms that cost much more than theirs](bugs/hostile-room-costs-more.md) count for that.
-[docs/control.md](../docs/control.md#admission) has every limit. The loser, a price corrected by measured CPU, is last whole in **0b07b85**; 54b8cc6 removed it.
+[docs/design/control.md](../docs/design/control.md#admission) has every limit. The loser, a price corrected by measured CPU, is last whole in **0b07b85**; 54b8cc6 removed it.
 
 ## The problem
 

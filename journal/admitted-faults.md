@@ -37,7 +37,7 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K31 | A node obeys an operator's etcd that was restored by 10 s | no bug any more | Since 02ce2796, a node whose connection to that etcd has broken has it verified again, however short the break. `TestAnEtcdOfTheOperatorsIsInDoubtAfterEvenAQuickRestart`. |
 | K32 | A recording that fa404fdb catalogued is 404 | fixed | [The page is read](bugs/an-early-catalog-was-misread.md). The test encodes that layout, and no disk of that build was tried. |
 | K33 | A queue on a first connection, or a step of a clock, mixes a speaker out of step. | limit, and known issue | A queue on a first connection is [a limit](../docs/limits.md#capture-times). `TestAClockThatStepsAtAMoveMisplacesNothingBeyondThePromise` bounds a step of the sender's clock, and K26 is that with a relay's wrong clock. [A second device's track](bugs/a-second-device-was-dated-by-the-first.md) is fixed. No cell was run for this. |
-| K34 | An edge that is cut off serves stale playlists. | no bug | It answers 503: `TestAnEdgeThatHasLostItsSourcesSaysSoAtOnce`. The sentence in docs/operating.md was wrong. |
+| K34 | An edge that is cut off serves stale playlists. | no bug | It answers 503: `TestAnEdgeThatHasLostItsSourcesSaysSoAtOnce`. The sentence in docs/operations/operating.md was wrong. |
 | K35 | A key opens a second room after `cell forget`, or a late backup | limit | `cell forget` is the operator's word that the only record of those keys is given up. A key that was used after a backup is on no disk that is restored from it. That was not run. |
 | K36 | Paging misses a recording; an ask repeated from another address | fixed | [Paging](bugs/paging-missed-a-room-that-ended.md), and [the ask](bugs/an-ask-from-another-address-happened-twice.md). |
 | K37 | A queue that lets ICE answers pass lets muted speech out. | limit | Fixed if it drains, and [for FFmpeg's interleaving](bugs/a-delay-inside-a-sender-let-a-mute-out.md). `TestAQueueThatStandsInASenderLetsOutNothingFromUnderAMute` shows the rest. |
@@ -86,10 +86,10 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K80 | Browsers miss 400 ms across an ocean. | known issue | No test. |
 | K81 | Far trunks have no congestion control, a cut region's seats time out, and nobody returns to a revived site. | known issue, and limit | `go test ./internal/wire/trunk/wan -run CongestedPath`, `go run ./scripts/e2e -run LeavesASilentRegion`. The timeout is the limit: control cannot tell a speaker behind a cut from one who has gone. |
 | K82 | A queue or a long round trip keeps a speaker out of the feed. | limit, and known issue | A queue at a join [looks like a late start](../docs/limits.md#capture-times). The bounds of 520 and 550 ms have no such proof. `TestALongPathThatLooksLikeAQueueIsMixed` is expected to fail. |
-| K83 | Stock hls.js stays behind, and keeps its edge while offline. | limit | The player chooses its position, its rate and when it asks. docs/viewers.md names the setting. |
+| K83 | Stock hls.js stays behind, and keeps its edge while offline. | limit | The player chooses its position, its rate and when it asks. docs/guides/viewers.md names the setting. |
 | K84 | The watch page is 6 s behind on a narrow link and busy cores. | known issue | No test that is expected to fail. |
 | K85 | A death of a WHIP encoder's relay stalls viewers, and an edge's leaves a gap of 3 s in restreams. | limit | By reading only. The stall is [a wait for a relay that may be paused](bugs/a-short-pause-left-an-encoder-out.md), within a failover's 3 s. A successor cannot know what a dead edge has sent, and must not step back. [A SIGTERM](bugs/a-sigterm-cut-a-restream.md) and [a pause](bugs/a-paused-edge-restreamed-old-frames.md) are mended. |
-| K86 | Changes in a full cell miss 50 ms at p99. | known issue | By reading only, and with no test. docs/control.md has the figures. |
+| K86 | Changes in a full cell miss 50 ms at p99. | known issue | By reading only, and with no test. docs/design/control.md has the figures. |
 | K87 | Announcements stopped when a former leader returned | not reproduced | [Twenty returns on one machine](bugs/two-stalls-that-did-not-recur.md) held no feed. Two sites were not tried again. |
 | K88 | A failover that needs a cold start | known issue | No new attempt. |
 | K89 | A dead control node and a slow disk | known issue | No new attempt. |

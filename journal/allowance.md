@@ -1,7 +1,7 @@
 # An allowance for each room
 
 **The rule.** A room is sure of twice its price. It borrows more, at once, from what its node has not booked, and keeps the loan while it uses it. Prices recall the newest loans first.
-On a mixer's cores and a relay's link, the multiple falls towards 1 when the rooms use more than there is. Beyond that a room loses its own video. [The manual](../docs/control.md#a-rooms-allowance) has the details.
+On a mixer's cores and a relay's link, the multiple falls towards 1 when the rooms use more than there is. Beyond that a room loses its own video. [The manual](../docs/design/control.md#a-rooms-allowance) has the details.
 
 ## The problem
 

@@ -51,6 +51,7 @@ The four tests that failed on full cores each ran once more without overbooking,
 `TestASlotsFirstGOPSurvivesReordering` holds a packet for 15 ms, and the relay allows for 30. On full cores it failed 2 runs of 15, once with the sign of a packet that was overtaken.
 The link now orders packets by the kernel's time of their arrival, so its own lateness adds no reordering. With the relay's 30 ms taken out, the test fails 3 runs of 3.
 With them it passed 9 of 10, on cores that were booked over four times. The tenth took four times as long as usual, and lost packets in every slot.
+That was [the link's fault too](bugs/a-tests-link-lost-and-queued-packets.md), as a later failure showed.
 
 ## A last, partial pass
 

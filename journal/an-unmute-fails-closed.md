@@ -49,3 +49,5 @@ Two more showed in [runs across machines](twenty-thousand-rooms.md): six saved t
 | A minute after an unmute the relay stopped checking, since nothing could be on its way for so long. But a standby learns of a loss only at the speaker's next visit, and asks for it then. In the run that was 65 s later. | `TestTheLastPacketOfAMuteStaysOffAirIfItIsRepairedMinutesLater` |
 
 Now the first packet of a track that goes on air dates all that were sent before it. The records fit these causes, and do not prove them. The sixth track held the third and fourth packets of a mute, behind queues of seconds, and we have no cause for it.
+
+The last packets before a move [can still leak](bugs/a-retransmission-passed-for-a-return.md), if nothing later is sent to that relay.

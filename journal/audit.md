@@ -135,7 +135,7 @@ Both findings are of `live`, and no run of the audit met them.
 | finding | at 5d77e24 |
 |---|---|
 | 19 | **Fixed in a room that never had a standby. It stands in one that has lost it**, as in a cell of two relays with one down, since `paired` is never cleared. In the new test's steps, the second request comes 0.95 s after the unmute in the first room, and 3.58 s after in the second. |
-| 20 | **Addressed, and not measured again.** Steady frames may now spread over 80 ms, which takes in the 45 ms of the finding. The change has no test, and `docs/mixer.md` states what is left on a poor link. |
+| 20 | **Addressed, and not measured again.** Steady frames may now spread over 80 ms, which takes in the 45 ms of the finding. The change has no test, and `docs/design/mixer.md` states what is left on a poor link. |
 | 21 | **Fixed.** The new field follows the old ones, so builds from before 907cb72 and this one read each other. Those from 907cb72 until 112de12 agree with neither. The test shortens this build's own bytes, so it would not notice another field in the middle. |
 
 8faf7a1 ends 23 a minute after the node's death. Within that minute it stands, and so does 22: any wait that is long enough to learn of an outage outlasts a player's patience. Only a mixer that
@@ -169,7 +169,7 @@ We read 1334d5b to a1a48f6, and tried control, the edge and the relay in virtual
 |---|---|
 | 24 | **Fixed.** No room moved in 500 returns of the relay, with and without a restart. A mixer that is drained while the only relay is away still gives up its rooms. |
 | 25 | **Fixed.** With an edge that has been dead for 4 s or for 65, and pauses of 1.5 to 5 s, no first picture was late. |
-| 23 | **Back for edges, and for good.** An edge that is drained and taken away is judged down, and its record is never removed. From then on nobody waits, though no balancer sends viewers to it. With one such edge, outages of 5.5 to 8 s left 40 viewers behind for up to 21.8 s, in 5 cases of 36, and none without it. [The promises](../docs/promises.md) say so. Only starting an edge of that name ends it. |
+| 23 | **Back for edges, and for good.** An edge that is drained and taken away is judged down, and its record is never removed. From then on nobody waits, though no balancer sends viewers to it. With one such edge, outages of 5.5 to 8 s left 40 viewers behind for up to 21.8 s, in 5 cases of 36, and none without it. [The promises](../docs/reference/promises.md) say so. Only starting an edge of that name ends it. |
 | 22 | **Stands**, by reading, for an edge that is cut from its viewers alone. |
 
 A slot's first three numbers now go twice. We lost a speaker's first 40 ms on the way up, and a fifth of the packets on the way down. The first packet then went missing in 3 rooms of 300, and in 15 before.

@@ -55,7 +55,7 @@ So the code is no shorter. It has fewer constants, and a queue can now only wide
 
 The property tests in `internal/mixer/align` play four kinds of sender through both sides, with queues of up to 4 s in the sender and in each direction, up to 20 moves, and takeovers.
 In 5,000 fresh seeds no frame ran backward or was over 300 ms off, and a speaker whose clock had been learned on a clear path stayed within 40 ms. They leave out the cases that
-[promises.md](../docs/promises.md) lists as beyond any observer. On clear links with one move, what each kind lost in 24 s:
+[promises.md](../docs/reference/promises.md) lists as beyond any observer. On clear links with one move, what each kind lost in 24 s:
 
 | sender | mean | worst |
 |---|---|---|

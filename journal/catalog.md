@@ -1,5 +1,7 @@
 # Where does a head go when its room has ended?
 
+**The rule.** An ended room's head leaves the ledger for a tree of pages in the stores' packs, and the ledger holds only that tree's root.
+
 ## The problem
 
 A head is the only way into a recording, so it stayed in etcd until the recording was deleted. That is about 400 bytes a room,

@@ -1,5 +1,7 @@
 # Smaller cells, or commits that cost the same for any number of rooms?
 
+**Replaced in part.** A large service still has several cells, but a room's parts now commit through [its mixer's log](commit-log.md), and not through a key of its own.
+
 Trade-off 9. **A cell holds about 4,000 rooms, a larger service has more cells, and each room keeps its own key.** The other side takes
 under half as much of etcd's apply thread, but still grows with the rooms, and lets one room's mute delay all the rooms of its mixer.
 

@@ -1,7 +1,7 @@
 # The codec's sandbox
 
 **The rule:** `kitecodec` enters a seccomp allowlist before it reads a job, or does not run. The mixer treats what it says as a stranger's.
-[security.md](../docs/security.md#the-codecs-sandbox) says what that stops.
+[security.md](../docs/operations/security.md#the-codecs-sandbox) says what that stops.
 
 ## The problem
 

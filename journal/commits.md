@@ -1,5 +1,7 @@
 # A key per room, or one record per pack?
 
+**Replaced** by [a commit log for each mixer](commit-log.md). A cell commits as described here only until its upgrade from format 8 is finished.
+
 Trade-off 5. We keep a key per room, although the record is cheaper.
 
 ## The problem

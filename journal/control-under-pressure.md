@@ -2,7 +2,7 @@
 
 **The rule.** Work that can wait starts a few pieces at a time, in each round of Go's scheduler: four API requests by class, eight new
 connections, and four bulk reads of the ledger. Commits never wait for a turn. Nobody leaves, replaces or asks again a node that is only slow,
-and any other extra try comes out of a budget. [control.md](../docs/control.md#under-pressure) and [ledger.md](../docs/ledger.md) have the details.
+and any other extra try comes out of a budget. [control.md](../docs/design/control.md#under-pressure) and [ledger.md](../docs/design/ledger.md) have the details.
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 Our rule is that a failing fault test is answered by fixing the system. A test that is itself wrong may be replaced,
 but only by one as strict, and someone who did not write the change must check it. This is that second reading. It
-took every commit that altered an existing test or checker, and held it to the words of `docs/scenarios.md`. It was
+took every commit that altered an existing test or checker, and held it to the words of `docs/reference/scenarios.md`. It was
 made by reading and with unit tests; no scenario was run for it.
 
 ## The lab and the simulation
@@ -35,7 +35,7 @@ made by reading and with unit tests; no scenario was run for it.
 | d0dae7c | Let a flood's guests fill a cell to 1.08 of its limit. Now 1.14. | Earlier rooms got a margin of their own, so that a flood can't refuse their guests. | **Since [undone](#bounds-that-had-been-widened).** This reading had called it laxer by design, as the text fixes no such figure. |
 | 1344988 | Wanted every frame at the mixer, and within 25 ms of its capture on a good link. The change dropped the first, and allowed 30 ms. | A relay that can't bound a capture time now says so. | **Both restored in 751a7b4.** The relay meets them. The new cases are harder than the old. |
 | fb43007, e2701af, 2dfc0c6, d25b252 | Pinned behaviour that those commits removed on purpose. | | **Stand.** The first two bring harder tests of what replaced it. |
-| 93006ad | The audit deleted a recording once, 31 s after its end. It now retries. | A restart of control starts the half minute again, which `docs/store.md` now says. | **Too wide; narrowed in 1bb517c.** It waited for the run's last restart, so the half minute after the end could not fail. Now a refusal 34 s after the end, or after control last started, fails. |
+| 93006ad | The audit deleted a recording once, 31 s after its end. It now retries. | A restart of control starts the half minute again, which `docs/design/store.md` now says. | **Too wide; narrowed in 1bb517c.** It waited for the run's last restart, so the half minute after the end could not fail. Now a refusal 34 s after the end, or after control last started, fails. |
 | acbd73b | The audit's model took a room as full at nine seated. | A room is a host and up to eight guests, with or without the host in its seat. | **Stands.** It is exact both ways. |
 
 ## For several cells
@@ -71,7 +71,7 @@ These changed how the lab makes its load.
 |---|---|---|
 | 5e2ba01 | `TestCaptureTimesSurvive` gives the timeline echoes, where it had set the queue by hand. A standing queue may cost 20 ms, where it was 70. | **Stands.** The bound is lower. A link that holds everything for 3 s now holds the echoes too, as a real one does. |
 | 4209b18 | `TestAQueueAfterAMoveMisplacesNothing` lets a picture be 180 ms late, where it was 280. | **Stands.** It is stricter. |
-| 5822584 | The same test no longer wants the pictures of a sender without reports to be placed. | **Laxer, and the test was not wrong.** The old line now fails for 135 of the 750 such moves, and failed for none before. The system gave that up so as to misplace nothing, and [the promises](../docs/promises.md) now say so. The test was new, and every speaker of the scenarios sends reports. Since then the system has been fixed, and the old line is back. |
+| 5822584 | The same test no longer wants the pictures of a sender without reports to be placed. | **Laxer, and the test was not wrong.** The old line now fails for 135 of the 750 such moves, and failed for none before. The system gave that up so as to misplace nothing, and [the promises](../docs/reference/promises.md) now say so. The test was new, and every speaker of the scenarios sends reports. Since then the system has been fixed, and the old line is back. |
 | 8f67e5f | `TestWhatIsAskedForAndWhen` wants the second pair of requests 4 ms sooner. | **Stands.** It is as exact as before, and has a new case. |
 | 7ca557d | A test of two planners' rescue runs with admission off. | **Stands.** It keeps its 720 rooms and its exact counts. Where admission stops has tests of its own. |
 | 72110c8 | Admission's tests follow the relays' lower limit. | **Stands.** Only the constant changed. |
@@ -86,7 +86,7 @@ A third reader, who wrote none of these, took the last fix and two changes to th
 | d4db803, test | `TestAQueueAfterAMoveMisplacesNothing` wants both tracks placed again. | **Restored exactly.** The line is that of before 5822584, with the same seeds and bounds. It fails without the fix, and passes with it. |
 | d4db803, relay | A placed track without reports vouches for what arrives behind it. | **Sound while packets keep their order and timestamps run on; otherwise it can spread an error.** Either track vouches for the other. We gave the timeline a sender without reports, a standing queue of 700 ms, and then a forward step in one track's timestamps. That track was already stamped 700 ms late, and called sure. Now the other is too, by 690 ms, where it was within 16 ms. The queue alone misplaces nothing. Pictures that queue apart from the sound and the echoes were 600 ms late, and are now 690. Neither case is fixed, or has a test. |
 | 61ea202 | The audit tries a quarter of the refused keys again. | **Stands.** It is stricter: it only adds answers that must equal the first. |
-| 61ea202 | The audit allows a head 90 s to reach the catalog, where its draft allowed 65. | **Stands.** With its 30 s of patience the set-up waits two minutes, which is what `docs/store.md` says. It is not only set-up: brief rooms are also deleted 25 s later, so fewer are within a run. No checker reads it, and deletion at half a minute is still tried on a room of its own. The draft is not in the history, so we read only what landed. |
+| 61ea202 | The audit allows a head 90 s to reach the catalog, where its draft allowed 65. | **Stands.** With its 30 s of patience the set-up waits two minutes, which is what `docs/design/store.md` says. It is not only set-up: brief rooms are also deleted 25 s later, so fewer are within a run. No checker reads it, and deletion at half a minute is still tried on a room of its own. The draft is not in the history, so we read only what landed. |
 
 ## From 511cfa1 to f2391db
 
@@ -223,7 +223,7 @@ The sweep has one lag of commits, 550 ms, and does not look at the 7 s of `live`
 turned a hold of 3.0 s into one of 3.7 s and a skip; at 5 s they made one first picture take 2.04 s. So "over before either wait begins to matter" holds only for a feed that was on time.
 
 112de12 made new viewers wait for a feed that stands still, and changed two tests that then failed. **A second reader rejected both changes**, so the tests are back as they were, and the edge was changed instead.
-One change remains. In the sweep's outages the mixer's beat now says that it has lost the stores, as a real one's does. Without that, [no edge can tell them from a failover](outages.md#a-viewer-who-arrives-in-a-pause), and it had passed only by a wait that suited the lab's player. No limit changed. A second reader holds that it is narrower all the same: a silent pause of 5.5 to 8 s, as from two slow disks, is no longer tested. It would fail, and `docs/promises.md` says so.
+One change remains. In the sweep's outages the mixer's beat now says that it has lost the stores, as a real one's does. Without that, [no edge can tell them from a failover](outages.md#a-viewer-who-arrives-in-a-pause), and it had passed only by a wait that suited the lab's player. No limit changed. A second reader holds that it is narrower all the same: a silent pause of 5.5 to 8 s, as from two slow disks, is no longer tested. It would fail, and `docs/reference/promises.md` says so.
 
 ## Keyframe requests and stays: 907cb72 to 7097231
 
@@ -352,7 +352,7 @@ last announced part cuts it.
 
 ## From 108a10a: a second reading
 
-A reader who wrote none of these held each changed test to its old form, and the lab to `docs/scenarios.md`.
+A reader who wrote none of these held each changed test to its old form, and the lab to `docs/reference/scenarios.md`.
 
 | what changed | second reading |
 |---|---|
@@ -395,20 +395,20 @@ A reader who wrote none of these held each changed test to its old form.
 | The property test's losses: 6 s for 4, and 400 ms for 240 | Restored. A browser's loss at a move was a regression, and [is fixed](capture-times.md). A sender without reports misses the 4 s in one seed of 4,000, which is a [known issue](../docs/known-issues.md). |
 | The simulation forgave any one video frame | Too lax. But the old check assumed a capture time whose error never changes, and a camera as fast as the feed must lose a frame when its estimate becomes earlier (seed 91). Now one is forgiven only if its neighbours fill two feed frames in a row. 2,000 fresh seeds pass. |
 | A planted bug had 1,000 seeds in which to be found, for 200 | No cause. Restored: 200 find all thirteen, the rarest three times. |
-| A second keyframe request after a swap: 2 s, for 1, 1 and 4 | The 1 s needed the relays to tell each other of their requests, and that is deleted. Tightened to 1.7 s. **Laxer than before**, as is a lost PLI's 1.55 s, which `docs/promises.md` lists. The limit of three in 3 s is tested as it was. Since then we have [shown](keyframe-requests.md#why-a-second-request-after-a-swap-takes-17-s-and-cannot-take-1) that no local limit can meet the 1 s, and a new test holds the repair of a lost request to it. |
+| A second keyframe request after a swap: 2 s, for 1, 1 and 4 | The 1 s needed the relays to tell each other of their requests, and that is deleted. Tightened to 1.7 s. **Laxer than before**, as is a lost PLI's 1.55 s, which `docs/reference/promises.md` lists. The limit of three in 3 s is tested as it was. Since then we have [shown](keyframe-requests.md#why-a-second-request-after-a-swap-takes-17-s-and-cannot-take-1) that no local limit can meet the 1 s, and a new test holds the repair of a lost request to it. |
 | The last primary's word; probing an idle standby | Gone with their mechanisms. |
-| Copies of a FIR count once | The relay's tests and the lab follow `docs/scenarios.md`. The audit had no bound on time or sender, and now has both. It takes the RTT on loopback for 20 ms. |
+| Copies of a FIR count once | The relay's tests and the lab follow `docs/reference/scenarios.md`. The audit had no bound on time or sender, and now has both. It takes the RTT on loopback for 20 ms. |
 | The audit itself, which had not changed | It stopped at its start, because its speakers were not in the feed. [Fixed](capture-times.md#what-went-wrong-on-the-way) in the relay. |
 | A loop that is behind | The limits on delay and on NACKs are kept. The count of trips and the order of restoring rooms went with their mechanism. |
 | Lag, limping, beats in the ledger, the meter of prices | Gone with their mechanisms. The cases of failover keep their times. A slow node now loses its rooms even if its feeds keep up. |
 | A mixer keeps its rooms through an outage | It must now report a backlog, as a real one does after 2 s. The 4 s are the same. |
 | New standbys are paced | Connections are counted, where rooms were. The bound is the same for rooms of six, and **three times laxer** for the test's rooms of two. Since restored: the test has its old counts and times again, beside the bound on connections, and on a loaded relay a new standby is a handover like any other. |
 | A feed with no relay waits 600 ms | The design changed. Both bounds moved with it, and are as close together. |
-| `starve` in the lab's excuses | As `docs/scenarios.md` has it. The existing scenario files changed only in their comments. |
+| `starve` in the lab's excuses | As `docs/reference/scenarios.md` has it. The existing scenario files changed only in their comments. |
 
 ## One service of many cells: an independent reading
 
-Four changes to the lab followed failed runs. Each was held to the words of `docs/scenarios.md` as they stood before it.
+Four changes to the lab followed failed runs. Each was held to the words of `docs/reference/scenarios.md` as they stood before it.
 
 | what changed | independent reading |
 |---|---|
@@ -459,8 +459,8 @@ These now accept something that they refused:
 | `TestAnAcknowledgedUnmuteIsRecorded…` | The guest must be back 2 s after the unmute's answer, and not 3 s after the mute. | **Weaker in one respect:** the unmute's own latency has no bound. The old limit counted the test's set-up, and the new one is tighter if that takes under 1 s. |
 | `TestRecoverRebuildsTheLedgerFromTheStores` | Control dies 3 s after `spoken`, and not 2 s. Either of two stores may have the last pack. | **Its timing is eased.** The host may be silent for those 2 s, so the test was wrong, but it wants only one packet from that time. The stores' check is as strict: neither may lose a part. |
 | `changeToSlowNetwork` | One packet shows that the speaker is back. It took two windows of 200 ms. | **Slightly weaker.** |
-| `TestTheLabSaysWhatWentWrong` | Wants status 2, and not 1, if the lab lagged. | **Stands** by `docs/scenarios.md`. Status 1 goes unchecked in such a run. |
-| `demandPass`, and the test above | Skips a run that is invalid for the host's steal, as it did for the lab's lag. | **Weaker, and stands** by an unchanged rule of `docs/scenarios.md`. A crash or a breach that is never excused still fails. Only the first breach need follow the steal, so a skip may hide later ones, and is no pass. |
+| `TestTheLabSaysWhatWentWrong` | Wants status 2, and not 1, if the lab lagged. | **Stands** by `docs/reference/scenarios.md`. Status 1 goes unchecked in such a run. |
+| `demandPass`, and the test above | Skips a run that is invalid for the host's steal, as it did for the lab's lag. | **Weaker, and stands** by an unchanged rule of `docs/reference/scenarios.md`. A crash or a breach that is never excused still fails. Only the first breach need follow the steal, so a skip may hide later ones, and is no pass. |
 | Five tests with browsers or codecs, two of which kill nodes | More cores: 3 to 4, 4 to 6, or 4 to 8. | **The machine is easier.** Limits and workloads are the same. |
 | About a dozen cells | Run without admission, or wait out its refusal while they are set up. | **Less coverage** of admission, also after a recovery. No assertion changed. |
 | Every end-to-end test | Has a tmpfs of its own. | **Less coverage:** no sync is slow by chance. Real disks remain in the package tests, the scenarios and the audit. |

@@ -115,3 +115,63 @@ In the rehearsal's one trial each, the latest part at the leader's death was 534
 At 4,000 rooms the leader spends 24% on applying, and 28% on answering, mostly the edges' reads of heads. Both are etcd's own B-tree, protobuf and allocations, for each key.
 Only [one record for each pack](cells-or-records.md) would remove those, at the price that it states. In a small cell, signaling's pings are 5%, and heartbeats 3%. Fewer of either would notice failures later.
 So would fewer of Raft's heartbeats, whose streams are a quarter of an idle cell's profile. A store still pays a new file and two syncs for each pack.
+
+## At 750 rooms
+
+**The rule.** A busy control node makes fewer and larger rounds of changes. A control node or a store keeps two processors until it needs more, and has huge pages.
+
+With 750 rooms, control, stores and edges took 3.2 of their four cores, and 3.9 while 37 rooms opened a second. Openings then missed their second.
+
+**The method.** A [backbone run](backbone.md) with the rooms and the nodes of `main.yaml`, and `followed: 1`, costs control and the stores within a tenth of what the real run does, on eight cores of a virtual Xeon.
+Its edges have one viewer in each room. Separate runs differ by up to 8%, so each change was switched every second within one run, and is given with its standard error. The ramp's runs opened 1,500 rooms in 40 s, and followed a quarter.
+
+| change | when | control | stores | edges | |
+|---|---|---|---|---|---|
+| Rounds that are shared and slow begin up to 75 ms apart | ramp | −16 ± 3% | −11 ± 3% | | kept |
+| All rounds begin 75 ms apart | ramp | −23 ± 7% | −14 ± 3% | | A lone client would make a third as many changes. |
+| Openings share a pack for 150 ms | ramp | −2 ± 4% | −7 ± 3% | | A client that opens rooms in turn would be six times slower. |
+| Two processors, of four | ramp | −9 ± 4% | −3 ± 4% | −5 ± 3% | kept for control and stores, while they are light |
+| One processor | ramp | −31 ± 6% | −11 ± 3% | −19 ± 3% | The leader needs more, so some of that is work that queued. A sync would hold up all else. |
+| [Reads of one pack share an exchange](edges-and-the-log.md#what-it-costs) | steady | | −7 ± 2% | −21 ± 2% | kept |
+| Huge pages, for one of two like nodes, in two runs | ramp; steady | −9, −7%; −9, +3% | −7, −3%; −4, −9% | | kept, for up to a fifth more resident memory |
+| `GOGC=250`, for one of two followers | ramp; steady | −2%; −8% | | | Two like followers differed by 4% without it. |
+
+All that was kept, with the commit log, against 08850246. Each figure is one run, in cores, and the builds took turns.
+
+| | before | after | |
+|---|---|---|---|
+| control, in the ramp | 2.21, 2.02 | 1.73, 1.61 | −21% |
+| control, steady | 1.06, 0.95 | 0.83, 0.88 | −15% |
+| stores, in the ramp | 0.78, 0.80 | 0.66, 0.66 | −16% |
+| stores, steady | 0.69, 0.74 | 0.60, 0.71 | −8% |
+
+Those runs kept two processors up to 1.25 cores. That included the leader of 4,000 rooms, which uses 0.8. Switched each second in a rehearsal of that size, a seat change took 24 and 331 ms at the median and p99 with two processors,
+and 23 and 116 ms with all. One stall may explain that, but the limit is now 0.9 cores, which gives back some of the 9%. Spacing the rounds cost such a change 1 ms at the median. In a ramp it costs about 25 ms.
+
+**The aim was a third, and it is missed.** What is left is flat:
+
+- **Three fifths of a store is its bytes:** 72 MB a second are opened three times and sealed three times, with their copies and checksums. Its floor is 0.38 cores.
+- **A steady control node** spends 12% on signaling's pings, 11% on applying, 10% on waking, and a third on Raft's and gRPC's messages, whose number follows the transactions and not the rooms.
+- **An opening** is twelve seat changes, twelve offers and six streams. No one step is over 3% of the ramp. Parsing an offer twice, checking tokens, and each mirror's decoding of the seats are about that each.
+
+We guessed that an opening's own pack was dear, since it takes three files and a commit. It was the rounds. In one run an eighth of a store was the kernel's search for an inode, as [before](#wrong-guesses).
+
+### The ledger's puts
+
+`e2e/rehearsal` with 4,000 rooms on eight cores, with `-heads` and without, for 15 s each. That ends before the first checkpoints, which add 67 puts a second. Seat changes are about 1,400 of the puts in both.
+
+| | heads | logs |
+|---|---|---|
+| puts a second | 9,476 | 1,527 |
+| the apply thread | 28% | 7% |
+| the leader and a follower, cores | 1.35, 0.69 | 0.79, 0.46 |
+| the leader's memory, and the database, MB | 1,090, 85 | 612, 43 |
+| a commit, p50 and p99, ms | 46, 125 | 38, 86 |
+| a seat change, p50 and p99, ms | 26, 234 | 23, 95 |
+| the latest part at a mixer's death, and at the leader's, ms | 881, 543 | 796, 487 |
+
+**10,000 rooms** on twelve cores took 3,647 puts a second, 16% of the apply thread and 1.3 cores of the leader. The latest part was 1.1 s late at a mixer's death, and 0.5 s at the leader's, which took one election.
+A seat change took 47 ms at the median, and 165 at p99.
+
+That was the second run. **The first failed:** commits timed out from before the first death, and mixers were taken for dead after the leader's. A run of 4,000 rooms failed likewise in those minutes, in which other work kept the disk busy.
+We take that for the cause, but had no probe of the disk then. In the second runs of both, no sync of a probe took over 0.13 s.

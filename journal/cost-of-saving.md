@@ -1,5 +1,7 @@
 # What does it cost to save 80 MB/s three times?
 
+**The rule.** A mixer sends one copy of a pack, the stores pass it on among themselves, and they write it past the page cache.
+
 ## The problem
 
 At 800 standard rooms, three mixers with one core each make 80 MB/s of feed. Their fixed work takes two thirds of those

@@ -1,7 +1,7 @@
 # Input that costs us more than its sender
 
 **The rule:** a speaker is charged for the work that their bytes ask for, not for the bytes, and before that work is done. The
-figures are in [speakers.md](../docs/speakers.md#limits).
+figures are in [speakers.md](../docs/guides/speakers.md#limits).
 
 ## The problem
 

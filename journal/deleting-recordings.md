@@ -1,5 +1,7 @@
 # How is one room deleted from packs that hold a hundred?
 
+**The rule.** A deletion replaces the room's head with a record of the deletion. Each store then rewrites the packs that held the room, with zeros in place of its bytes, so that the other rooms' offsets stay.
+
 ## The problem
 
 A deleted recording must really leave the disks. Its parts lie in thousands of immutable packs, between those of other

@@ -1,6 +1,6 @@
 # What does HTTP/2 cost an edge?
 
-**The rule.** An edge serves HTTP/2 with [its own connection loop](../internal/sys/h2/conn.go), on x/net's frames and HPACK, and
+**The rule.** An edge serves HTTP/2 with [its own connection loop](../internal/sys/h2/conn.go), on x/net's frames and HPACK decoder, and
 [joins TLS records](../internal/sys/cork/cork.go) into one write, for HTTP/1.1 too. Control nodes keep net/http's server.
 
 ## The problem

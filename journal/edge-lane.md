@@ -1,5 +1,7 @@
 # A lane past net/http for players
 
+**The rule.** An edge takes a player's HTTP/1.1 connection over from net/http for as long as its requests are plain, and gives it back for anything else. [What a viewer costs](cost-of-a-viewer.md) builds on that.
+
 ## The problem
 
 On main.yaml the two edges took 1.7 of the 4 cores that they share with control and the

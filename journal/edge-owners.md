@@ -39,6 +39,19 @@ One room for 60 parts, with a viewer at each edge, in virtual time (`go test ./i
 - A new viewer still causes a read of the head, shared with all who come within 5 ms. So an owner's reads grow with the rate of arrivals, up to 200 a second for all its rooms together.
 - Replays and downloads are read by the edge that serves them.
 
+## The long tail
+
+780 rooms with 3,400 viewers took 6.4 cores on eight edges. In a smaller copy, about half of that was net/http's HTTP/2 between the edges: two requests for each part
+and borrowing edge, each through five goroutines and several writes.
+
+| option | outcome |
+|---|---|
+| One HTTP request for each owner and poll | Not built. A poll has under two rooms for each owner (calculated), so there is little to share. |
+| Owners push heads to subscribers | Not built. Silence would no longer show a sick owner, so it needs heartbeats. |
+| **The same questions, as frames on [one stream](../internal/wire/calls/calls.go)** | [A third off the edges' CPU](cost-of-a-viewer.md#each-change-alone), with parking. Holds, leases and patience are as they were. |
+
+An edge of 0.7.0 has only the HTTP routes, and this build only the stream. During an upgrade each passes over an owner of the other kind, and reads for itself.
+
 ## An edge's CPU on the main job
 
 The target is 0.7 millicores a room on `main.yaml`, from 1.4, and it is **missed**. That scenario has two edges, so both own every room.
@@ -55,7 +68,7 @@ We profiled its audience without its speakers: 200 rooms of one, and 1,110 viewe
 | 8% | polling the heads |
 
 The answers' `writev` alone is 0.4 mc there, and a viewer's four requests a second are fixed by LL-HLS. With one thread for Go code the edges took 1.60 and 1.46, in runs where the other roles also took 5 to 10% less.
-We did not keep that. It would need a governor to add threads when an edge's neighbour dies, and one thread gets less of cores that are shared and full, which is when the edge needs them.
+We did not keep that, though an edge [now keeps two](cost-of-a-viewer.md#each-change-alone). It would need a governor to add threads when an edge's neighbour dies, and one thread gets less of cores that are shared and full, which is when the edge needs them.
 
 ## A mistake, found by reading
 

@@ -1,5 +1,7 @@
 # How does an edge learn of a commit?
 
+**The rule.** An edge reads a watched room's head when its next part is due, and reads nothing for a room that nobody watches. It now reads heads [through the commit logs](edges-and-the-log.md), and waits for the ledger's word of [a late room](late-rooms-at-the-edge.md).
+
 ## The problem
 
 An edge must answer a blocked reload soon after the commit, cost nothing for a room

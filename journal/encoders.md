@@ -41,7 +41,7 @@ for 20 s after any echo. The two rules above that replaced it could each still c
 | **Arrivals only, after 20 ignored reports** | Kept. |
 
 What that costs: an encoder that answers no ICE checks and is behind a queue that stands for over a second is mixed late by that queue, even if it echoes. That was already so for those that never echo
-([promises](../docs/promises.md)). Its path is taken to be 50 ms long.
+([promises](../docs/reference/promises.md)). Its path is taken to be 50 ms long.
 
 ## Wrong guesses
 

@@ -65,3 +65,18 @@ A page's condition that throws is not true yet. Chromium has two minutes to star
 ## What is not known
 
 The long tests ran one to four times each, which cannot show a failure in a hundred. No rate for the whole suite was measured.
+
+## A later hunt among browsers and encoders
+
+Over 150 tests with browsers, FFmpeg or real media ran once on full cores. Most of those that judge time, and the pages' tests, ran again while one process at a time was held for up to 200 or 400 ms.
+Two causes were found: [a link that lost packets](bugs/a-tests-link-lost-and-queued-packets.md), and [a room's end that passed for a leak](bugs/a-test-took-a-rooms-end-for-a-leak.md).
+About twenty other runs failed, all on cores that were overbooked, and most of them under holds too. Most were missed limits of time or waits that ran out. That starvation caused each of them is likely, and not proven.
+
+| what | on cores of its own | limit | worst on full cores |
+|---|---|---|---|
+| the watch page's delay after a fall to 0.7 Mbit/s, [whose cause is known](adapting.md#why-a-fall-still-leaves-so-little) | 3.6 to 3.9 s | 4 s | 19.9 s |
+| hls.js's delay, direct or through Varnish | 2.9 to 3.5 s in 12 runs | 4 s | 4.5 s |
+| a browser's video across an ocean, at p99 | 371 to 572 ms | 900 ms | 691 ms |
+| the same at 5% loss | 457 to 511 ms | 900 ms | over the bound in two runs, which were invalid |
+| Chromium's return after a change of network | not run | 3 s | 2.1 s |
+| a kicked guest's silence at a native speaker, from the request | 8 to 21 ms in six runs, and once 591 ms for a cause that is unknown | 1 s | 2.2 s |

@@ -102,4 +102,4 @@ slots it is between 0.5% faster and 0.7% slower, in eight pairs.
   the better: 4,700 video frames were late, against 35,200 of about 900,000.
 - **"Take video back faster."** With 100 ms in place of 250 for each eighth, the longest gap was 11.8 s against 11.6.
 - **"Wait for every trunk that has a backlog."** A dead subscriber has one for 3 s, which would have cost the loop a fifth of its time just after a failover.
-  It now waits only for a writer whose write is recent.
+  It now waits only for a writer whose write is recent, and [whose socket has room](receiving.md#a-full-loop-stood-idle).

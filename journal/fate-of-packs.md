@@ -1,5 +1,7 @@
 # How does a store know what to keep?
 
+**The rule.** A pack is either committed or void, and a transaction of the ledger decides which, never a clock. The ledger keeps one watermark for each writer, and the few exceptions. A mixer's packs now commit through [its log](commit-log.md).
+
 ## The problem
 
 A pack is written before it is committed. So a disk holds packs that viewers were promised, packs that never will be, and

@@ -1,5 +1,7 @@
 # How can every fault come from outside, without taxing the healthy path?
 
+**The rule.** The lab applies every fault from outside the nodes, which have no code for it.
+
 ## The problem
 
 A killed node's peers must hear nothing, not even a reset. A cut may be one-way, or between two named nodes. A slow

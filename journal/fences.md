@@ -1,5 +1,7 @@
 # Which changes must refuse a write?
 
+**The rule.** Only a change that takes someone off the air, or ends the room, refuses the parts under way. Since [the commit log](commit-log.md), the mixer confirms such a change in place of a compare in each commit. Openings race on one of eight keys while the cell has room to spare.
+
 Two compares were wider than what they guard. Both were harmless on one machine, and both broke a promise once the ledger was
 far away or busy.
 

@@ -3,7 +3,7 @@
 **The rule in force.** Each node sends its heartbeats as UDP datagrams straight to every control node. A node is down when none of
 them has heard it for 4.5 intervals. A relay or a mixer is degraded when one direct signal has been over its limit for 450 ms,
 while it is low on at least half of the others of its role. Its rooms leave at a pace, only while the symptom lasts, and only for nodes that are well.
-[`observe.go`](../internal/control/health/observe.go) has the signals and their limits.
+[`observe.go`](../internal/control/health/observe.go) has the signals and their limits. [Slight harm](harm.md) must last 3 s, and moves a tenth of the rooms at a time.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Why is a packet so much dearer among thousands of speakers than in a benchmark?
 
+**The rule.** Relays, mixers, edges and the lab's workers ask the kernel for huge pages for their heaps.
+
 ## The problem
 
 With 400 thin rooms the lab spent over 20 us of CPU on each packet that its speakers received, and `storm.yaml` has 2,200.
@@ -40,4 +42,6 @@ We ran two of each process side by side, one with the mark and one without, unde
 | mixer | 7.1 | 7.2 | 0.3 | 0.8 | +8% |
 
 Resident memory did not grow, but for the store's (187 against 150 MB). The mixer's time is its fixed work, which stays
-in registers. So relays, edges and the lab's workers ask, and the others do not.
+in registers. So relays, edges and the lab's workers asked, and the others did not.
+
+Mixers ask too since [a later measurement](mixer-cpu.md#halfway-to-the-fixed-work), which took a mixer's other time over its fixed work, and so did not depend on the two cores' speeds.

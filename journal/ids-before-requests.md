@@ -1,6 +1,6 @@
 # Ids before requests
 
-**The rule.** A client takes a signed id that names a cell, and opens it there with an idempotent `PUT`. A bare idempotency key goes through one home cell. [docs/cells.md](../docs/cells.md#one-id-one-room) has the behaviour.
+**The rule.** A client takes a signed id that names a cell, and opens it there with an idempotent `PUT`. A bare idempotency key goes through one home cell. [docs/operations/cells.md](../docs/operations/cells.md#one-id-one-room) has the behaviour.
 
 ## The problem
 

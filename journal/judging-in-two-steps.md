@@ -1,5 +1,7 @@
 # How do we judge 20,000 rooms exactly, from a record that can be carried home?
 
+**The rule.** The process that drove a room reduces its record to exact tallies, and a second step applies the faults to the merged tallies. A run on one machine takes the same two steps.
+
 ## The problem
 
 At 800 standard rooms the lab's listeners play about 770,000 frames a second (calculated). Across machines the faults

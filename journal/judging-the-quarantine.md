@@ -1,6 +1,6 @@
 # How the lab judges the quarantine
 
-**The rule.** `kept` excuses the frames at the edges of on-air intervals by time. A further clause demands each of those that reached a live relay in the feed, a track or the quarantine. The quarantine pays nothing that the older clauses demand. `absent` also demands that only the operator gets the quarantine, and that on a good link with no fault it has nothing from over 1 s off air. [scenarios.md](../docs/scenarios.md#the-edges-of-on-air-intervals) has the definitions.
+**The rule.** `kept` excuses the frames at the edges of on-air intervals by time. A further clause demands each of those that reached a live relay in the feed, a track or the quarantine. The quarantine pays nothing that the older clauses demand. `absent` also demands that only the operator gets the quarantine, and that on a good link with no fault it has nothing from over 1 s off air. [scenarios.md](../docs/reference/scenarios.md#the-edges-of-on-air-intervals) has the definitions.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # How soon does a node hear from a ledger that has come back?
 
+**The rule.** A client of the ledger dials a silent member several times a second, and does not wait for TCP to repeat its SYN.
+
 ## The problem
 
 A machine that has lost its power, or is cut off, sends no reset. Our client gave such a connection up after a second, and dialled

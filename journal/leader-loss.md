@@ -1,5 +1,7 @@
 # How briefly can the loss of etcd's leader pause commits?
 
+**The rule.** A node sends all its calls to the ledger's leader and never repeats a write. The election timeout is 200 ms, and a slow leader hands over.
+
 No part is announced without a commit, and a viewer's buffer hides about 1.4 s. A mixer may die at the same moment as the
 leader, and noticing that takes 0.45 s of a working ledger. So we aimed at 0.5 s. With etcd's defaults the pause had
 been 1.3 to 2.0 s, and with an election timeout of 300 ms and attempts of 150 ms, 0.5 to 0.8 s.

@@ -28,7 +28,7 @@ a third of the time, and at one edge. A room of twenty viewers on phones is past
 The rest weighs the same way. An announced part never changes, and two edges with different builds of x264 would give one URL different bytes, unless one made it and it was
 committed after all. Edges would need FFmpeg and its sandbox. And viewers fall to 360p together, when a network is in trouble, which is when the work would begin.
 
-An operator whose viewers all have good links gets the saving with [a ladder of one rung](../docs/layouts.md#renditions).
+An operator whose viewers all have good links gets the saving with [a ladder of one rung](../docs/guides/layouts.md#renditions).
 
 ## Wrong guesses
 

@@ -1,5 +1,7 @@
 # A member of the ledger never resumes
 
+**The rule.** Every start of a member is a new identity, which joins as a learner. With no leader, the member with the freshest log starts a new cluster from a copy of that log.
+
 The code now says *incarnation* for a life, *poll* for a survey and *bootstrap* for founding. Later entries add to this one: [a start without all members](bugs/two-of-three-did-not-serve.md),
 [wrong disks](wrong-control-disks.md), and [changes of the member list](changing-the-members.md).
 

@@ -1,5 +1,7 @@
 # How does a mixer fill the time that a dead one missed?
 
+**The rule.** A successor has the relays replay each stream from the keyframe before the head's end, and mixes the missed time.
+
 Trade-off 2 of the design. When a mixer dies, each of its rooms has about 1.5 s that was captured and never committed:
 a part that was filling, the deadline (400 ms then), a pack on its way, and the 450 ms in which control notices. The successor
 has no decoder state for any speaker. We built three ways to go on, behind one flag. Commit `62ab2ae` holds all three,

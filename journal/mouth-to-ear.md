@@ -11,7 +11,7 @@ Since then video [passes holes](holes.md), which meets the target, and audio wai
 ## The problem
 
 Chromium had been heard about 570 ms late in a real room and 300 in a synthetic one, and nobody knew why. `getStats` does not give a delay from end to end, so we first
-built [`kitelab browsers`](../docs/lab.md#real-browsers), which takes it from the signal. In the tables, a pair is p50 / p99 in ms, and each listener has one.
+built [`kitelab browsers`](../docs/operations/lab.md#real-browsers), which takes it from the signal. In the tables, a pair is p50 / p99 in ms, and each listener has one.
 
 | before this work, two speakers at 360p | mouth to ear | concealed | audio buffer: held, and needed | glass to glass at p99 | frozen, s a minute |
 |---|---|---|---|---|---|

@@ -58,7 +58,8 @@ A missing fence does no harm until a stale mixer commits, and a client sees less
 | A cut from control of 900 ms, with slow disks from 350 ms into it | `saved` broken 7, 2 and 6 times in three runs of 24 rooms |
 
 In the first two we slowed the disks before the mixer was replaced, which also held up the commits that were meant to come late.
-`late-commits.yaml` does the third twice, with 32 rooms.
+`late-commits.yaml` does the third twice, with 32 rooms. A cut exposes only the rooms of the one commit that is in flight, and a mixer now commits a few rooms at a time.
+With 32 rooms the mutant then passed in two of three runs, one of them on quiet cores. With 96 it broke `saved` 9, 15 and 1 times, so `make mutants` runs it with 128.
 
 `zombies.yaml`, with 60 rooms, shows neither bug: `saved` and `absent` held in one run of each. Its mixers are replaced, and their successors have committed, seconds
 before they come back, so no client is given a wrong byte. We did not make the lab read the ledger to see more, since everything is judged at the clients.

@@ -1,5 +1,7 @@
 # How does a seat change get one answer, with no leader?
 
+**The rule.** Each room keeps its recent answers beside its seats, and a change compares both in one transaction. So any control node may take any change, and a repeat gets the first answer.
+
 ## The problem
 
 Seat changes must be linearizable, answers included, through any control node. A client

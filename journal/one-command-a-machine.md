@@ -2,7 +2,7 @@
 
 **The rule.** A run across machines is a plan and a start time. Each machine starts its own nodes and load, applies the faults that fall to its nodes, and
 records what it really did. No machine commands another. The verdict is given for each machine and each cell as well as for the whole.
-[docs/lab.md](../docs/lab.md#across-machines) says how to use it.
+[docs/operations/lab.md](../docs/operations/lab.md#across-machines) says how to use it.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # One history for each stream, and cursors instead of queues
 
+**The rule.** A relay keeps one history for each stream, and every reader is a cursor in it. Video [no longer waits for whole frames](holes.md), as it does below.
+
 A relay needs a stream's recent packets four times over: to forward them, to resend them, to start a late listener
 from a keyframe, and to replay four seconds to a mixer that takes over. Each could have had a queue of its own, with
 its own copy, bound and way of overflowing.

@@ -1,6 +1,6 @@
 # One queue and three verdicts in the relay
 
-**The rule in force.** A packet is on air, off air or unverified, by `room.Judge`. One that is not on air when it arrives waits in its connection's one queue, and leaves to the air, to its track, to nobody or to the quarantine. Media in the quarantine is no bug, so we add no further kind of evidence to move it to a track. [The manual](../docs/relay.md#going-on-and-off-air) has the rules.
+**The rule in force.** A packet is on air, off air or unverified, by `room.Judge`. One that is not on air when it arrives waits in its connection's one queue, and leaves to the air, to its track, to nobody or to the quarantine. Media in the quarantine is no bug, so we add no further kind of evidence to move it to a track. [The manual](../docs/design/relay.md#going-on-and-off-air) has the rules.
 
 ## The problem
 
@@ -40,6 +40,6 @@ On a good link a mute and its unmute put 120 ms of on-air sound in the relay's q
 - The code did not shrink. A first sketch was 570 lines shorter, but this is 1,930 lines where the three buffers took 1,503. The difference is the package's inputs and outputs, their comments, and the cases above that the sketch lacked.
 - A backlog is still sometimes in the quarantine where `stalls.yaml` wants it in the track. One case is the last 0.4 s that a stall leaves at a relay, if the speaker comes back to that relay before the other's packets have dated them.
 - Two connections that name no `client` no longer share a clock, since they may be two devices at one address. What such a speaker leaves behind in a stall goes to the quarantine, where it used to reach the track.
-- Each packet from off air or from backstage is copied and kept for 3 s, and an encoder's for 30 s. We did not keep everyone's for 30 s, which would take gigabytes in a full cell. So a relay that reads the control nodes' clocks, and yet hears of an unmute over 3 s late, loses a client's speech from before those 3 s. Control sends each change to the relays itself when they lag, and we have not seen that happen in a run. It is a [known issue](../docs/known-issues.md), which `TestARelayThatIsNotCutOffSavesAllSpeechAfterAnUnmuteThatItHearsOfLate` shows in virtual time.
+- Each packet from off air or from backstage is copied and kept for 3 s. We did not keep everyone's for 30 s, which would take gigabytes in a full cell. At first, a relay that heard of an unmute over 3 s late therefore lost speech. It now [waits for proof](proof-of-seats.md).
 - Every connection that loses its seat is kept until it has caught up, or for 30 s. Even a good link holds a speaker's last words at a kick.
 - A packet that is promptly on air is not copied. On a shared core, three alternating runs of `BenchmarkLoop` took 4.6 to 5.5 µs a packet before, and 4.1 to 5.0 µs after, which is within their noise.

@@ -1,5 +1,7 @@
 # One room clock for the whole cell
 
+**The rule.** A cell has one room clock. Every node follows the median of the control nodes, and runs on its own monotonic clock between.
+
 ## The problem
 
 A capture time is stamped on one relay, may pass through its standby, and is judged

@@ -1,6 +1,6 @@
 # A list of sources, and one rule for when to cut
 
-**The rule in force** is in [the manual](../docs/mixer.md#waiting-for-the-relays). Control lists each relay that has had a room. The mixer reads those, and `cut.Awaited` decides from their watermarks.
+**The rule in force** is in [the manual](../docs/design/mixer.md#waiting-for-the-relays). Control lists each relay that has had a room. The mixer reads those, and `cut.Awaited` decides from their watermarks.
 
 ## The problem
 

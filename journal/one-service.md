@@ -2,7 +2,7 @@
 
 **The rule.** A room's id names its cell, and any control node forwards a request to that cell over HTTP/2. Every ledger holds its own copy of
 the directory of cells, and control nodes merge copies when a poll shows that they differ. A new room goes to the less full of two cells that are drawn
-by size. The three oldest cells record each idempotency key first, which [replaced the rule](bugs/one-key-opened-rooms-in-two-cells.md) that is weighed below. [docs/cells.md](../docs/cells.md) has the details.
+by size. The three oldest cells record each idempotency key first, which [replaced the rule](bugs/one-key-opened-rooms-in-two-cells.md) that is weighed below. [docs/operations/cells.md](../docs/operations/cells.md) has the details.
 
 ## The problem
 

@@ -7,10 +7,10 @@ Nothing was run for that list. This is each one's state, from reading today's co
 |---|---|---|
 | 1 | The relay's ICE checks had a tie-breaker of 0, which OBS's libjuice refuses. | Fixed: it is 1 (`rtc.NewChecker`). |
 | 2 | FFmpeg's WHIP muxer answers no checks after its handshake, so a standing queue has it mixed late. | [A limit](../docs/limits.md), which names FFmpeg. |
-| 3 | OBS reconnects only after a close, and the relay sent none. Nor does it post again after a relay's death. | The relay sends close_notify. The death stays [documented](../docs/speakers.md): only the encoder can post. |
+| 3 | OBS reconnects only after a close, and the relay sent none. Nor does it post again after a relay's death. | The relay sends close_notify. The death stays [documented](../docs/guides/speakers.md): only the encoder can post. |
 | 4 | OBS's defaults have rare keyframes, and B-frames on Apple's encoder. | B-frames are decoded (`avc.Ingress`), and the settings are documented. |
 | 5 | Fastly keeps an answer with no `max-age` for an hour. | Fixed: every answer has one (`edge/caching.go`). |
-| 6 | CloudFront's stock policy drops the query, and keeps errors for 10 s. | [A policy is documented](../docs/deploying.md#proxies-and-cdns), and has not been run. |
+| 6 | CloudFront's stock policy drops the query, and keeps errors for 10 s. | [A policy is documented](../docs/operations/deploying.md#proxies-and-cdns), and has not been run. |
 | 7 | With GRO, the filter that sheds video also dropped audio of the same batch. | Fixed: a relay's socket has no GRO. |
 | 8 | etcd 3.4.23 can lose a watcher's events, and so a kick. | Fixed: nodes refuse such versions (`ledger/version.go`). |
 | 9 | Erasing on S3 listed every pack, on every store, at 64 MiB/s. | Fixed: summaries spare the lists, stores share the work, and `--erase-rate` is 768 MiB/s there. |
@@ -23,7 +23,7 @@ Nothing was run for that list. This is each one's state, from reading today's co
 | 16 | GCS and R2 allow one write a second to a name. | Fixed: names rotate, and `bucket/throttle.go` spaces the writes. |
 | 17 | S3's SlowDown got no backoff. | Fixed there too, with jitter. |
 | 18 | A download read one part at a time, and S3's latency takes most of the feed's margin. | Downloads read eight parts ahead. **Open:** the margin is measured only against Ceph on the same machine. |
-| 19 | S3's cost was not documented. | Now [it is](../docs/deploying.md#how-many-machines). |
+| 19 | S3's cost was not documented. | Now [it is](../docs/operations/deploying.md#how-many-machines). |
 | 20 | A failed refresh of credentials sent unsigned requests. | Fixed (`bucket/credentials.go`). |
 | 21 | FFmpeg 8 and 9 were not loaded, and move `pict_type`. | Fixed: they load, and that field is not used. |
 | 22 | A relay offered one address, the same as the mesh's. | Fixed: [`--public-addr`](kubernetes.md) takes a list. |

@@ -1,5 +1,7 @@
 # Why is AES-GCM SRTP ours, when the rest is pion's?
 
+**The rule.** SRTP with AES-GCM is our own code over Go's cipher, and a test holds it to pion's output. The older profile, DTLS, STUN and SDP are pion's.
+
 **The problem.** The relay seals each packet once for every listener. pion/srtp wants the whole packet in one buffer,
 parses the header that we have just written, and finds the stream's rollover counter in a map.
 

@@ -1,8 +1,8 @@
 # The packet log
 
 **The rule.** The logs of a room's two relays are the only replicated copy of media that is not saved. A packet leaves them when its source's committed
-offset has passed it, or a store has taken it as an [addendum](addenda.md). One that is unsaved after 1.6 s goes to disk, with all of its source that
-follows. Until then it is in [a write-ahead tail](#the-tail). A mixer's backlog is a cache. [The manual](../docs/relay.md#the-packet-log) has the invariants.
+offset has passed it, or a store has taken it as an [addendum](addenda.md). One that is unsaved after 1.6 s is synced on both relays, with all of its source that
+follows. A relay has its own source in [a write-ahead tail](#the-tail), and [writes it again only when that does not cover it](late-commits.md). A mixer's backlog is a cache. [The manual](../docs/design/relay.md#the-packet-log) has the invariants.
 
 ## The problem
 

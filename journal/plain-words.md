@@ -1,6 +1,6 @@
 # Can a stranger read the code?
 
-**The rule.** The code uses the field's word where one exists, and [the glossary](../docs/glossary.md) has the rest. A name that is stored, sent or public never changes
+**The rule.** The code uses the field's word where one exists, and [the glossary](../docs/reference/glossary.md) has the rest. A name that is stored, sent or public never changes
 for style. `make lint` refuses a line of over 140 characters, unless it holds a struct tag. A condition with four or more `&&` and `||` has its parts named.
 
 **Two targets were missed.** The servers have 404 named durations, where we wanted 220. And 130 lines are still over 140 characters, all of them struct tags.

@@ -1,5 +1,7 @@
 # Can a relay wait less for memory?
 
+**Replaced** by [a pipeline](receiving.md), in place of the batches that this entry describes.
+
 ## The problem
 
 A loop with 100 rooms passes 120 MB a second through a cache of 1 MB, and comes back to each speaker about six times in 50 ms. So it finds

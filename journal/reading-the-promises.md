@@ -1,6 +1,6 @@
 # Where the definitions leave a choice, which do we take?
 
-The checkers must be no laxer and no stricter than the definitions. `docs/scenarios.md` lists every reading. These are
+The checkers must be no laxer and no stricter than the definitions. `docs/reference/scenarios.md` lists every reading. These are
 the ones that we changed after a run, each with the test that pins it.
 
 ## Stricter than the text, and corrected

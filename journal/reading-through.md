@@ -1,6 +1,6 @@
 # What did a second reading of the tree find?
 
-We followed a packet and a kick as [the architecture](../docs/architecture.md) has them, read the roles and the packages between them,
+We followed a packet and a kick as [the architecture](../docs/design/architecture.md) has them, read the roles and the packages between them,
 and went through a report of every run of six lines that stands twice. The lab's checkers, the simulation and most of `rtc` came
 later, and are below. Neither walk doubles back, and no package had to move.
 

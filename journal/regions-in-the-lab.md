@@ -1,5 +1,7 @@
 # Regions in the lab, and what one relay a room does across an ocean
 
+**Replaced** by [a pair of relays in each region](regions.md). The lab still makes its ocean as described here.
+
 A room has one relay, chosen by load. Before changing that, we wanted to know what an ocean breaks.
 
 ## How the lab makes the ocean

@@ -1,6 +1,8 @@
 # A relay in each region
 
-A room has a pair of relays in each region from which somebody speaks. [The manual](../docs/regions.md) says what holds.
+**The rule.** A room has a pair of relays in each region from which somebody speaks.
+
+[The manual](../docs/operations/regions.md) says what holds.
 With one pair for a room, [an ocean broke six promises](regions-in-the-lab.md).
 
 ## Trade-off 15: a relay in each region, against the one that is best for all

@@ -1,5 +1,7 @@
 # Can a relay take half the CPU and half the memory?
 
+**Followed** by [receiving](receiving.md), [the cost of sending](cost-of-sending.md) and [what a full relay costs](what-a-full-relay-costs.md), which have later figures.
+
 **The memory fell by about a quarter, and the CPU did not fall.** What we saved about pays for [the packet log's tail](packet-log.md#the-tail) and the other work since `3298f5c`.
 The targets were 2.9 millicores (mc) and 3 MB for a room of `main.yaml`, from 5.8 and 6.4 on a Xeon. All figures here are from virtual EPYC cores.
 

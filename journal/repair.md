@@ -1,5 +1,7 @@
 # How do we repair loss? Parity going up, resends coming down
 
+**The rule.** Our own client's uplink is repaired by parity, and its downlink by retransmissions.
+
 This is the design for our own client. [Browsers get another](stock-repair.md).
 
 **The problem.** At 5% loss on each of two hops, a picture of two packets meets a loss about one time in five, and every

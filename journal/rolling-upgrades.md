@@ -1,7 +1,7 @@
 # Rolling upgrades
 
 **The rule.** A new build joins a cell of the format before, and leaves its ledger and disks at that format. Once every node runs it, one transaction raises the ledger's format, and no node restarts.
-New features wait for that, and older builds refuse the cell after it. [The procedure](../docs/operating.md#upgrading), and [what later builds must keep to](../internal/format/format.go).
+New features wait for that, and older builds refuse the cell after it. [The procedure](../docs/operations/upgrading.md), and [what later builds must keep to](../internal/format/format.go).
 
 ## The problem
 
@@ -58,5 +58,5 @@ With seed 12 the audit's own timers lagged by 31 ms, so it calls that run's time
 - **A drill alone would have passed the old gaps.** `rolling` passed before any of the fixes above, with seed 11. It had no node go back then, and synthetic rooms have no ladder.
 - **The first `rolling-cameras` failed 14 checks,** with the same seed, before the fixes. It ran on a disk that others had stalled, and its viewers stalled by up to 2 s from the first drain on. The drill itself also ended a show before it was live,
   and asked for thumbnails that the old build never made. A room that had opened halfway had a ladder, and the audit read it as one without, so we do not know what harm that did.
-- **The first `rolling-cells`** ran out of its time on that disk, before it gave a verdict.
+- **The first `rolling-cells`** ran out of its time on that disk, before it gave a verdict. From 0.7.0 to 8443550d, with seed 1, it later passed.
 - **Not tried:** S3, the operator's etcd, faults during the upgrade itself, and more than 17 rooms.

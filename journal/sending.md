@@ -1,10 +1,12 @@
 # How long should packets gather, and should they leave in trains? (trade-off 4)
 
+**The rule.** A relay gathers each listener's packets for a tick, pads them to one size, and sends them in GSO batches. [A later entry](pace.md) sets the tick of a busy loop.
+
 The baseline relay (7ce7194) sends each datagram on its own trip through the kernel, every 5 ms. On `forward.yaml` it cost
 7.7 µs a forwarded packet, beside 5.3 for the bare loop, and on `main.yaml`'s links about 9 ms a room-second. At that price the
 six cores that are left after a death carry under 600 rooms.
 
-**We send in trains (UDP GSO), pad video to make them, and let the tick grow from 10 to 80 ms with a loop's load.** A room with a browser in it [stops at 20 ms](stock-repair.md#the-tick). Audio is now [padded too](relay-cost.md).
+**We send in trains (UDP GSO), pad video to make them, and let the tick grow from 10 to 80 ms with a loop's load.** A room with a browser in it [stops at 20 ms](stock-repair.md#the-tick), unless [its loop is very busy](pace.md). Audio is now [padded too](relay-cost.md).
 
 ## Trains and padding
 

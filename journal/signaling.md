@@ -1,5 +1,7 @@
 # Signaling keeps no queues
 
+**The rule.** A room's last events travel in its record of seats, and a signaling stream is only a cursor in them.
+
 ## The problem
 
 A control node holds up to 15,000 speakers' streams. Each must get every event once and

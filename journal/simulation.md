@@ -7,6 +7,8 @@ seeds of each family. A few seeds in a thousand still fail: see [what is left](#
     go test ./internal/sim -run Seeds -first 200000 -seeds 10000 -timeout 1h
     go test ./internal/sim -run Seeds/overloads -first 490 -seeds 1 -v    # a transcript
 
+Two more families add cold starts, lost disks, deletions and recoveries. [The commit log](commit-log.md#the-simulation) describes them.
+
 ## What is real in it
 
 The seats; control's batcher, health monitor, admission and planner; the retry budget and backoff; the mirror; capture times, on the relay

@@ -2,7 +2,7 @@
 
 **The rule.** The relay retransmits a video packet, twice, when transport-cc feedback shows that it was lost, and leaves a browser's first NACK
 to that feedback. A frame that has no time left for a retransmission gets `flexfec-03` too, unless it was overdue when its slot opened. Audio has RED, as deep as the listener's loss calls for.
-A room with a browser in it has a tick of at most 20 ms. The code is `acks.go`, `fec.go`, `audio.go` and `budget.go` in `internal/relay`.
+A room with a browser in it has a tick of at most 20 ms, [unless its loop is very busy](pace.md). The code is in `internal/relay/downlink`.
 
 Since then a packet that the uplink has delayed [gets copies in place of FEC](holes.md).
 

@@ -1,5 +1,7 @@
 # What if the members' own links are cut, or narrow?
 
+**The rule.** A member resets its streams to a peer that answers again after a silence, and does not wait for TCP to try again. A leader whose link is too narrow hands over.
+
 ## A cut lasted twice as long for Raft
 
 With all three control nodes cut off for 14 s (`outage-of-ledger.yaml`), nothing was announced for 27.2 s, which is past the 10 s

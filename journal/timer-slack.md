@@ -1,5 +1,7 @@
 # What does a node spend on waking up?
 
+**The rule.** Nodes ask the kernel for a timer slack of 1 ms, so that Go's monitor thread wakes less often. [A later entry](cost-of-control.md#the-wake-ups) covers the roles with disks.
+
 ## The problem
 
 A profile of a mixer had 3% in the runtime's monitor thread, and 5% in switching between threads. Whenever a Go process has been idle, its monitor starts again with sleeps

@@ -1,5 +1,7 @@
 # Do five full cells keep every promise as one service?
 
+**The rule.** A cell is given at most 4,000 rooms. That size passes on machines that are not starved, and 20,000 rooms have not passed. [The latest runs](#with-the-commit-log-api-nodes-and-zones) come last, and all before them is about older code.
+
 **The question**, which only separate machines can answer: do five cells of 4,000 rooms keep every promise of `peak.yaml` as one service, while 2,000 rooms
 lose their relay and then their mixer? One machine of 32 cores carries about 2,300 such rooms, lab included.
 
@@ -96,7 +98,7 @@ The lab's model lacks that change. We did not check the histories again with it 
 
 ### A second election after the leader's death
 
-This is ours, and **open**. Of the valid run's 41,306 breaches of `hold`, 40,552 began 6 to 13 s after the leader's death. The two members that were left recorded this:
+This was ours, and [is fixed](bugs/a-second-election-followed-a-death.md). Of the valid run's 41,306 breaches of `hold`, 40,552 began 6 to 13 s after the leader's death. The two members that were left recorded this:
 
 | seconds after the death | |
 |---|---|
@@ -118,3 +120,17 @@ We would first spread a dead node's streams over both others.
 - **One relay was evacuated at 48 s**, for late heartbeats, 3 s after the small relays returned and with about 5% of steal. Its machine went from 16,000 packets a second in to between 25,000 and 82,000.
   All 1,785 breaches of `content`, all 332 of `absent` and 3,027 of the 3,032 of `speaker_delay` are on it. That fits the tunnel's queue of the earlier runs, so the longer limit under steal has not removed the trigger.
 - **24 answers to an opening or a guest took over a second**, and seat changes took 1.17 s at p99. The ledger's leader was on a machine that lost 11 to 29% when they began.
+
+## With the commit log, API nodes and zones
+
+**The questions**, written before the runs. Since the runs above, the servers have gained [a commit log](commit-log.md), [API nodes](api-nodes.md), [zones](zones.md) and cheaper takeovers, and none of that has run on separate machines.
+
+1. Does one cell of 4,000 rooms now pass `peak.yaml` validly, twice, with one election at its leader's death? We try at most four times, on about 40 machines, since fewer made the lab lag.
+2. With all 20,000 rooms, does the service stay up, lose nothing, and confine lateness to the rooms on starved machines? A valid run is unlikely on hosts that steal, so we play it out once and read every room back.
+
+One machine of 32 cores carries about 2,300 such rooms with their media, so it can answer neither. The scripts are first tried in namespaces, and then on a few small machines.
+
+**The answers,** from [the runs](runs/separate-machines.md):
+
+1. It passed once. The other three tries were invalid, and broke only time limits, in rooms that touched a starved machine. The second election did not recur.
+2. With a mean steal of 19%, the service stayed up and kept all that it had announced, but only 62% of the rooms kept every promise. In rooms behind queues of tens of seconds, 121 frames that had been heard were lost, and three muted packets were saved. 588 rooms were not read back.

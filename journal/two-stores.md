@@ -1,5 +1,7 @@
 # Could a cell of two stores go on while one is down?
 
+**The rule.** A part is announced only once two stores have synced it, so a cell of two stores holds its feeds while either is down.
+
 ## The problem
 
 `random-7.yaml` has two stores, and pauses one. That excuses nothing, but we announce only what two disks have synced, so every

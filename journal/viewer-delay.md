@@ -1,6 +1,6 @@
 # How far behind do viewers play?
 
-Trade-off 13. **The rule.** Parts stay at half a second, and the hold-back at 2.2 s. `main.m3u8` has an `EXT-X-START` that aims each player at 2.5 s behind
+**The rule, trade-off 13.** Parts stay at half a second, and the hold-back at 2.2 s. `main.m3u8` has an `EXT-X-START` that aims each player at 2.5 s behind
 the present, and never nearer to the playlist's end than three parts. [Our own player](adapting.md) keeps 1.3 s, and slows down when a part is late.
 
 ## The problem

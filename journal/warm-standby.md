@@ -1,5 +1,7 @@
 # When a relay dies: a warm standby, not a paced reconnect
 
+**The rule.** Each speaker holds an idle connection to a second relay, and moves there after 300 ms of silence.
+
 **The problem.** A relay's death silences its rooms. The speakers need another relay within the 3 s that a failover
 excuses, and our target is a gap of 800 ms.
 

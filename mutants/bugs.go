@@ -4,6 +4,7 @@ package main
 type mutant struct {
 	name     string
 	scenario string // in scenarios/extra
+	rooms    int    // replaces the scenario's number of rooms, unless it is 0
 	breaks   string // the promise
 	// The bug is planted by replacing the one occurrence of old in file.
 	file, old, new string
@@ -16,22 +17,36 @@ var uninformedMixer = &mutant{
 	file: "internal/node/seats.go", old: "case self != nil && ", new: "case self != nil && n.Role != ledger.Mixer && ",
 }
 
-// trustingMixer is an uninformedMixer that also never refuses a part by itself: it makes no seat check, and keeps
+// format8Mixer commits heads, as a mixer does until its cell's upgrade from format 8 is finished.
+var format8Mixer = &mutant{file: "internal/mixer/publish/service.go", old: ".Format < format.CommitLogs", new: ".Format <= format.Version"}
+
+// uninformedFormat8Mixer is both of those.
+var uninformedFormat8Mixer = &mutant{file: uninformedMixer.file, old: uninformedMixer.old, new: uninformedMixer.new, also: format8Mixer}
+
+// trustingMixer is an uninformedFormat8Mixer that also never refuses a part by itself: it makes no seat check, and keeps
 // its parts when it hears of a revocation. After a cut, either would come before the first commit of a part that is stale.
 var trustingMixer = &mutant{
 	file: "internal/mixer/publish/seatcheck.go", old: "if p.checking || ", new: "if true || ",
-	also: &mutant{file: "internal/mixer/publish/seatcheck.go", old: "f != nil && rev > f.seatsRev", new: "false", also: uninformedMixer},
+	also: &mutant{file: "internal/mixer/publish/publish.go", old: "f != nil && rev > f.seatsRev", new: "false", also: uninformedFormat8Mixer},
 }
 
 var mutants = []mutant{
 	{
-		// Parts are published although someone was kicked or muted after they were mixed. Neither their commit nor a
-		// seat check compares the seats.
+		// Control acknowledges a kick although the room's mixer has not confirmed it, and its log is open.
+		name: "no-confirmation", scenario: "stale-seats.yaml", breaks: "absent",
+		file: "internal/control/notices.go",
+		old:  "case revokes(r.Event, &r.State.Seats):",
+		new:  "case false:",
+		also: uninformedMixer,
+	},
+	{
+		// This and the next two are bugs of format 8's commit. Parts are published although someone was kicked or muted
+		// after they were mixed. Neither their commit nor a seat check compares the seats.
 		name: "no-seat-fence", scenario: "stale-seats.yaml", breaks: "absent",
 		file: "internal/mixer/publish/seatcheck.go",
 		old:  "return f.parts[i].SeatsRev",
 		new:  "return ledger.AnySeats",
-		also: uninformedMixer,
+		also: uninformedFormat8Mixer,
 	},
 	{
 		// The commit's compare is missing, where it is the last defence.
@@ -44,10 +59,12 @@ var mutants = []mutant{
 	{
 		// A mixer may commit after it was replaced. A claim raises the epoch by rewriting the head, so the compare of
 		// the head's revision is the only epoch fence, and the number fence goes with it.
-		name: "no-epoch-fence", scenario: "late-commits.yaml", breaks: "saved",
+		// The bug shows only in the rooms of the one commit that is in flight at a cut, so it needs many rooms.
+		name: "no-epoch-fence", scenario: "late-commits.yaml", rooms: 128, breaks: "saved",
 		file: "internal/ledger/commit.go",
 		old:  "Unchanged(head, a.From), ",
 		new:  "",
+		also: format8Mixer,
 	},
 	{
 		// A store acknowledges a pack at once, and writes and syncs it afterwards.
@@ -64,8 +81,8 @@ var mutants = []mutant{
 		// A mixer commits once one store has the pack. The other two copies are still made, a moment later.
 		name: "one-copy", scenario: "lost-disk.yaml", breaks: "saved",
 		file: "internal/recording/bucket/disks.go",
-		old:  "need := min(Quorum, len(line))",
-		new:  "need := 1",
+		old:  "quorum := ledger.QuorumOf(stores)",
+		new:  "quorum := ledger.Quorum{Stores: 1}",
 	},
 	{
 		// A relay sends listeners only the first byte of each video packet but a frame's first.
@@ -98,8 +115,8 @@ var mutants = []mutant{
 		// The mixer plays the first 55% of every audio packet, and says so truthfully in the feed.
 		name: "short-audio", scenario: "plain.yaml", breaks: "mix_complete",
 		file: "internal/media/synthetic/engine.go",
-		old:  "len(payload)), payload)",
-		new:  "len(payload)), payload[:len(payload)*55/100])",
+		old:  "expand(pcm, payload)",
+		new:  "expand(pcm, payload[:len(payload)*55/100])",
 	},
 	{
 		// A mixer tells the relays that it has disposed of the sound that it left out, and saves none of it.

@@ -2,7 +2,7 @@
 // same scenario passes without the bug. Run it with `make mutants`, or from the repository's root after `make build`.
 //
 // A bug is compiled into a temporary kiteline with go's -overlay, so the working tree and the servers' code stay as
-// they are. The judge is always the unmutated bin/kitelab.
+// they are. The judge is the unmutated bin/kitelab. The bugs of the commit log are compiled into the simulation instead.
 package main
 
 import (
@@ -43,7 +43,8 @@ func main() {
 }
 
 func (c cli) run(ctx context.Context) (failures error) {
-	chosen := slices.DeleteFunc(slices.Clone(mutants), func(m mutant) bool { return len(c.Names) > 0 && !slices.Contains(c.Names, m.name) })
+	unwanted := func(m mutant) bool { return len(c.Names) > 0 && !slices.Contains(c.Names, m.name) }
+	chosen := slices.DeleteFunc(slices.Concat(logMutants, mutants), unwanted)
 	if len(chosen) < len(c.Names) {
 		return fmt.Errorf("not all of %v are mutants; see mutants/bugs.go", c.Names)
 	}
@@ -55,15 +56,22 @@ func (c cli) run(ctx context.Context) (failures error) {
 
 	// All are built first, so that one which no longer applies fails before minutes are spent.
 	for _, m := range chosen {
-		if err := m.build(ctx, ".", dir, "./cmd/kiteline"); err != nil {
+		if err := m.build(ctx, ".", dir, m.program()...); err != nil {
 			return err
 		}
 	}
 	tried := map[string]bool{}
 	for _, m := range chosen {
-		scenario := c.Scenario
+		if m.scenario == simulation {
+			failures = errors.Join(failures, m.simulate(ctx, dir), ctx.Err())
+			continue
+		}
+		c, scenario := c, c.Scenario
 		if scenario == "" {
 			scenario = filepath.Join("scenarios", "extra", m.scenario)
+			if m.rooms > 0 {
+				c.Lab = slices.Concat([]string{fmt.Sprint("--rooms=", m.rooms)}, c.Lab)
+			}
 		}
 		if !tried[scenario] {
 			tried[scenario] = true
@@ -80,8 +88,9 @@ func (c cli) run(ctx context.Context) (failures error) {
 	return failures
 }
 
-// build compiles a package of the repository at root, with the bug planted, into a file in dir that has the mutant's name.
-func (m mutant) build(ctx context.Context, root, dir, pkg string) error {
+// build runs a go command that compiles a package of the repository at root, with the bug planted,
+// into a file in dir that has the mutant's name.
+func (m mutant) build(ctx context.Context, root, dir string, command ...string) error {
 	output, replace := filepath.Join(dir, m.name), map[string]string{}
 	for edit := &m; edit != nil; edit = edit.also {
 		original, err := filepath.Abs(filepath.Join(root, edit.file))
@@ -101,7 +110,7 @@ func (m mutant) build(ctx context.Context, root, dir, pkg string) error {
 	if err = errors.Join(err, os.WriteFile(output+".json", overlay, 0o600)); err != nil {
 		return err
 	}
-	cmd := exec.CommandContext(ctx, "go", "build", "-overlay", output+".json", "-o", output, pkg)
+	cmd := exec.CommandContext(ctx, "go", slices.Insert(command, len(command)-1, "-overlay", output+".json", "-o", output)...)
 	cmd.Dir, cmd.Env = root, append(os.Environ(), "CGO_ENABLED=0")
 	if complaints, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("%s no longer compiles; update mutants/bugs.go: %w\n%s", m.name, err, complaints)
@@ -141,7 +150,7 @@ func (c cli) expect(ctx context.Context, dir, binary, scenario, breaks string) e
 func (c cli) expectHarmless(ctx context.Context, dir string, m mutant, scenario string) error {
 	rest := *m.also
 	rest.name = m.name + "-off"
-	if err := rest.build(ctx, ".", dir, "./cmd/kiteline"); err != nil {
+	if err := rest.build(ctx, ".", dir, m.program()...); err != nil {
 		return err
 	}
 	r, exit, output, err := c.kitelab(ctx, dir, filepath.Join(dir, rest.name), scenario)

@@ -28,6 +28,8 @@ import (
 type Config struct {
 	// Control has the URLs of one or more control nodes.
 	Control []string
+	// Fallback may have the room's Fallback, which is asked if none in Control answers. Any answer also tells the speaker of those.
+	Fallback []string
 	// Token is a host's or a guest's, and names the room.
 	Token string
 	// Name is what to call the speaker, unless the token's user has one.
@@ -75,6 +77,12 @@ func Join(ctx context.Context, config Config) (*Speaker, error) {
 	if err != nil {
 		return nil, err
 	}
+	var fallback []string
+	if len(config.Fallback) > 0 {
+		if fallback, err = api.ControlURLs(config.Fallback); err != nil {
+			return nil, err
+		}
+	}
 	holder := token.HolderOf(config.Token)
 	if holder.Role != token.Host && holder.Role != token.Guest {
 		return nil, api.Refusal(api.Unauthorized, "a speaker needs the token of a room's host or of a guest")
@@ -83,7 +91,7 @@ func Join(ctx context.Context, config Config) (*Speaker, error) {
 		holder: holder, client: rand.Text(), done: make(chan struct{}),
 		samples: make(chan core.Sample, queued), frames: make(chan Frame, queued),
 	}
-	s.control.Store(api.NewClient(urls, config.Token, config.HTTP))
+	s.control.Store(api.NewClient(urls, config.Token, config.HTTP).WithFallback(fallback))
 	pool, err := core.NewPool(feed.Thin, 1)
 	if err != nil {
 		return nil, err
@@ -98,7 +106,7 @@ func Join(ctx context.Context, config Config) (*Speaker, error) {
 
 	news := &observer{speaker: s, joined: joined, connected: make(chan struct{})}
 	inner := core.Config{
-		Control: urls, Token: config.Token, HTTP: config.HTTP, Room: holder.Room, Speaker: holder.Speaker, Profile: feed.Thin,
+		Control: urls, Fallback: fallback, Token: config.Token, HTTP: config.HTTP, Room: holder.Room, Speaker: holder.Speaker, Profile: feed.Thin,
 		Encoder: &core.Encoder{
 			Client: s.client, Seated: time.Now(), Delay: api.DefaultEncoding, PromptAudio: config.PromptAudio, Samples: s.samples,
 			Epoch: config.Epoch,

@@ -64,13 +64,18 @@ func dropTrailingSlash(w http.ResponseWriter, r *http.Request) {
 // addresses are the service's public addresses. Those of the cell that serves the page come first.
 type addresses struct {
 	Control []string `json:"control"`
-	Edges   []string `json:"edges"`
+	// Fallback has the members of a cell that has API nodes, for a client to ask if none in Control answers.
+	Fallback []string `json:"fallback,omitempty"`
+	Edges    []string `json:"edges"`
 	// Others has the control nodes of each other cell, by its name, for a page whose room is there.
 	Others map[string][]string `json:"others"`
 }
 
 func addressesOf(cell *ledger.Mirror, d ledger.Directory) addresses {
-	a := addresses{urls(cell, ledger.Control), urls(cell, ledger.Edge), map[string][]string{}}
+	a := addresses{Control: urls(cell, ledger.Control), Edges: urls(cell, ledger.Edge), Others: map[string][]string{}}
+	if own := ledger.ControlURLsOf(cell.Nodes(ledger.Control)); len(own.Fallback) > 0 {
+		a.Control, a.Fallback = own.Listed(), own.Fallback
+	}
 	for _, c := range d.Others() {
 		a.Others[c.Name] = c.URLs(ledger.Control)
 		a.Control, a.Edges = append(a.Control, a.Others[c.Name]...), append(a.Edges, c.URLs(ledger.Edge)...)

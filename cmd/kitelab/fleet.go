@@ -100,6 +100,8 @@ type machineCmd struct {
 	TouchMB   int            `default:"1024" name:"touch-mb" placeholder:"N" help:"Touch this much memory for each core first (${default}), since a fresh virtual machine is slow to supply it."`
 	ProfileAt *time.Duration `placeholder:"TIME" help:"Record 10 s of each node's CPU profile, this long after the end of the ramp."`
 	PlayOut   bool           `help:"Go on even if the ramp lags. By default that stops the run on all machines."`
+
+	ExtraReadBack time.Duration `placeholder:"TIME" help:"Let the read-back take this much longer, for machines that are starved. Give every machine the same."`
 }
 
 func (c *machineCmd) Run(ctx context.Context) error {
@@ -109,7 +111,7 @@ func (c *machineCmd) Run(ctx context.Context) error {
 	}
 	err = fleet.Run(ctx, fleet.Options{
 		PlanDir: c.Plan, Name: c.Name, Start: c.Start, Binary: binary, Dir: cmp.Or(c.Dir, os.TempDir()), Record: c.Record,
-		Memory: c.TouchMB << 20 * runtime.NumCPU(), ProfileAt: c.ProfileAt, PlayOut: c.PlayOut,
+		Memory: c.TouchMB << 20 * runtime.NumCPU(), ProfileAt: c.ProfileAt, PlayOut: c.PlayOut, ExtraReadBack: c.ExtraReadBack,
 	})
 	if errors.Is(err, fleet.ErrNoPart) && c.Name == "" {
 		slog.Info(err.Error())

@@ -1,5 +1,5 @@
 // Kitelab loads a cluster of real kiteline processes, breaks it, and checks what its clients saw against each promise.
-// docs/lab.md shows how to use it, and docs/scenarios.md defines its files and its verdicts.
+// docs/operations/lab.md shows how to use it, and docs/reference/scenarios.md defines its files and its verdicts.
 package main
 
 import (

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ type setup struct {
 	Flag     []string `placeholder:"ROLE=FLAG" sep:"none" help:"Give every node of a role one more flag, as in control=--admission=off."`
 	Dir      string   `type:"path" help:"Where to put the nodes' disks while they run. By default, with the temporary files."`
 	Kiteline string   `type:"path" placeholder:"FILE" help:"The binary to test. By default, the one beside this one."`
+	StandIn  string   `type:"path" placeholder:"FILE" help:"The stand-ins of a backbone run. By default, kitestandin beside kiteline."`
 	// Loopback needs no namespaces, and saves 460 ns a send. It is off because no link can then be cut or degraded. Turn it on where the
 	// kernel grants no namespaces. See journal/faults-from-outside.md.
 	Loopback bool `help:"Do without network namespaces, and so without cut and degrade."`
@@ -36,7 +38,12 @@ func (s setup) options() (opts lab.Options, err error) {
 	if opts.Scenario, err = s.scenario(); err != nil {
 		return opts, err
 	}
-	opts.Binary, err = findKiteline(s.Kiteline)
+	if opts.Binary, err = findKiteline(s.Kiteline); err != nil || opts.Scenario.Backbone == nil {
+		return opts, err
+	}
+	if opts.StandIn, err = exec.LookPath(cmp.Or(s.StandIn, filepath.Join(filepath.Dir(opts.Binary), "kitestandin"))); err != nil {
+		err = fmt.Errorf("a backbone run needs its stand-ins; run `go build -o bin/ ./scripts/kitestandin`, or give --stand-in: %w", err)
+	}
 	return opts, err
 }
 

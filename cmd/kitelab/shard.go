@@ -66,7 +66,7 @@ func readAccess(path string) (cell cluster.Access, _ error) {
 type checkCmd struct {
 	Dirs       []string      `arg:"" type:"path" help:"The record of each shard. With --plan, any folders that hold the machines' records."`
 	Plan       string        `type:"path" xor:"faults,clock" placeholder:"DIR" help:"The plan that the machines played. Their records then tell the faults and the clock error."`
-	Faults     string        `type:"path" xor:"faults" placeholder:"FILE" help:"The faults that were applied, as JSON; see docs/lab.md."`
+	Faults     string        `type:"path" xor:"faults" placeholder:"FILE" help:"The faults that were applied, as JSON; see docs/operations/lab.md."`
 	ClockError time.Duration `xor:"clock" placeholder:"TIME" help:"How far the clocks of the machines may differ, for the report."`
 	outputs
 }

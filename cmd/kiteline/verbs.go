@@ -213,11 +213,17 @@ type nodeCmd struct {
 
 func printNodes(w io.Writer, nodes []api.Node) {
 	fmt.Fprintln(w, "NODE\tROLE\tZONE\tSTATE\tROOMS\tSTANDBYS\tFILL\tDISK\tCELL\tEXPOSED\tVERSION")
+	warned := map[[2]string]bool{}
 	for _, n := range nodes {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%.0f%%\t%s\t%s\t%d\t%s\n",
 			n.Name, n.Role, n.Zone, n.State, n.Rooms, n.Standbys, 100*n.Fill, describeDisk(n.Disk), n.Cell, n.Exposed, cmp.Or(n.Version, "-"))
 		if n.Alone > 0 {
 			fmt.Fprintf(os.Stderr, "%s is its site's only relay, so %d rooms have no standby there.\n", n.Name, n.Alone)
+		}
+		if place := [2]string{n.Cell, n.Zone}; n.ZoneHoldsLedger && !warned[place] {
+			warned[place] = true
+			fmt.Fprintf(os.Stderr, "Zone %s holds so many of cell %s's members that the others are no majority, so its loss would stop every feed. "+
+				"Spread the members over three zones.\n", n.Zone, n.Cell)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package faults tests that each of the lab's faults does to real nodes what docs/scenarios.md says. A fault that
+// Package faults tests that each of the lab's faults does to real nodes what docs/reference/scenarios.md says. A fault that
 // did nothing would let every scenario pass.
 package faults
 
@@ -77,6 +77,13 @@ var tests = []test{
 			b.Errorf("killed %v, want the two stores of the zone that has two", b.applied.Nodes)
 		}
 	}},
+	{`do: cut, node: "zone:leader", from: viewers`, func(b bench) {
+		zones := [][]string{{"control-0", "control-2", "store-0", "store-2", "relay-0", "mixer-0", "edge-0"}, {"control-1", "store-1"}}
+		if !slices.Contains(b.applied.Nodes, b.applied.Leader) ||
+			!slices.ContainsFunc(zones, func(zone []string) bool { return slices.Equal(zone, b.applied.Nodes) }) {
+			b.Errorf("cut %v, and %q led", b.applied.Nodes, b.applied.Leader)
+		}
+	}},
 	{`do: power_loss, node: "store:0"`, func(b bench) { b.disk("") }},
 	{`do: wipe, node: "store:0"`, func(b bench) { b.disk("") }},
 	{`do: rewind, node: "store:0"`, func(b bench) { b.disk("early") }},
@@ -104,6 +111,12 @@ var tests = []test{
 			b.Errorf("a thread with the best priority that kiteline could take got %.2f of the core", got)
 		}
 	}},
+	{`do: steal, node: "mixer:0", share: 0.75`, func(b bench) {
+		// The pauses between bursts are random, so this is the mean of 2 s.
+		if got := (shareOf(mixerCore) + shareOf(mixerCore) + shareOf(mixerCore) + shareOf(mixerCore)) / 4; got > 0.4 {
+			b.Errorf("a thread with the best priority that kiteline could take got %.2f of the core", got)
+		}
+	}},
 	{`do: skew, node: "control:0", by: -30s`, func(b bench) {
 		if skew := time.Until(b.wallClock()).Round(10 * time.Second); skew != -30*time.Second {
 			b.Errorf("its wall clock is %v ahead", skew)
@@ -120,8 +133,8 @@ func TestEachFaultDoesWhatItSays(t *testing.T) {
 	all, dir := must(scenario.Parse([]byte(base))), t.TempDir()
 	tests := slices.Clone(tests)
 	if err := hog.Check(0.75); err != nil {
-		t.Log("not testing starve:", err)
-		tests = slices.DeleteFunc(tests, func(t test) bool { return strings.Contains(t.fault, "starve") })
+		t.Log("not testing starve and steal:", err)
+		tests = slices.DeleteFunc(tests, func(t test) bool { return strings.Contains(t.fault, "share") })
 	}
 	for _, test := range tests {
 		all.Faults = append(all.Faults, must(scenario.Parse([]byte(base+"faults: [{"+test.fault+"}]"))).Faults...)

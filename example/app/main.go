@@ -1,4 +1,4 @@
-// This application has users of its own, and one private show at a time. docs/tutorial.md says how to run it.
+// This application has users of its own, and one private show at a time. docs/guides/tutorial.md says how to run it.
 package main
 
 import (

@@ -50,29 +50,44 @@ func unmarshalStrictly(body []byte, v any) error {
 	if err := json.Unmarshal(body, v); err != nil {
 		return err
 	}
-	return refuseRepeats(json.NewDecoder(bytes.NewReader(body)))
+	return refuseRepeats(body)
 }
 
-// refuseRepeats reads one value of valid JSON, and fails if any object in it has a field twice.
-func refuseRepeats(d *json.Decoder) error {
-	opening, err := d.Token()
-	if _, nested := opening.(json.Delim); !nested {
-		return err
-	}
-	for seen := map[json.Token]bool{}; d.More(); {
-		if opening == json.Delim('{') {
-			name, _ := d.Token() // The text is valid.
+// refuseRepeats fails if any object in a valid JSON text has a field twice. It skips each string whole. A json.Decoder
+// would unescape an offer's SDP, which took a sixth of a control node's time in a relay's failover.
+func refuseRepeats(text []byte) error {
+	var objects []map[string]bool // the fields of each one that is open
+	var quoted []byte             // the last string
+	for i := 0; i < len(text); i++ {
+		switch text[i] {
+		case '{':
+			objects = append(objects, map[string]bool{})
+		case '}':
+			objects = objects[:len(objects)-1]
+		case '"':
+			quoted = firstString(text[i:])
+			i += len(quoted) - 1
+		case ':':
+			var name string
+			_ = json.Unmarshal(quoted, &name) // The text is valid.
+			seen := objects[len(objects)-1]
 			if seen[name] {
 				return fmt.Errorf("the field %.40q is repeated", name)
 			}
 			seen[name] = true
 		}
-		if err := refuseRepeats(d); err != nil {
-			return err
+	}
+	return nil
+}
+
+// firstString returns the valid JSON string with which a text opens, with its quotes.
+func firstString(text []byte) []byte {
+	for end := 0; ; {
+		end += 1 + bytes.IndexByte(text[end+1:], '"')
+		if backslashes := end - len(bytes.TrimRight(text[:end], `\`)); backslashes%2 == 0 {
+			return text[:end+1]
 		}
 	}
-	_, err = d.Token()
-	return err
 }
 
 // anyRouteParams are read before a request reaches its handler, so no operation need declare them.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -99,4 +100,37 @@ func TestNoRouteDropsInputInSilence(t *testing.T) {
 			t.Errorf("an invitation with the body %q: %s", empty, said)
 		}
 	}
+}
+
+// The scanner must agree with encoding/json on where strings end, and on which names are the same.
+func FuzzRefuseRepeats(f *testing.F) {
+	for _, text := range []string{
+		`{"a":1,"b":{"a":2},"c":[{"a":1},{"a":2}]}`, `{"a":{"b":1},"a":2}`, `{"a":"\"a\":{","b":"}"}`, `{"a\\":1,"a\\" : 2}`,
+		`{"a":"\\\\","a":1}`, `{"a":"\\\"","b":""}`, `{"":1,"":2}`, `{"\u0061":1,"a":2}`, `["a","a"]`, `":"`, `[{"a":1,"a":1}]`,
+	} {
+		f.Add([]byte(text))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if json.Unmarshal(text, new(any)) != nil {
+			return
+		}
+		if err, want := refuseRepeats(text), hasRepeats(json.NewDecoder(bytes.NewReader(text))); (err != nil) != want {
+			t.Errorf("%s: got %v", text, err)
+		}
+	})
+}
+
+func hasRepeats(d *json.Decoder) (found bool) {
+	opening, _ := d.Token()
+	if _, nested := opening.(json.Delim); !nested {
+		return false
+	}
+	for seen := map[json.Token]bool{}; d.More(); found = hasRepeats(d) || found {
+		if opening == json.Delim('{') {
+			name, _ := d.Token()
+			found, seen[name] = found || seen[name], true
+		}
+	}
+	_, _ = d.Token()
+	return found
 }

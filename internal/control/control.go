@@ -41,6 +41,7 @@ import (
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/recording/bucket"
 	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/recording/commitlog"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -141,7 +142,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s.ledgerLost, s.queue.awaitWitnesses, s.queue.awaitWitnessesOfWrites = n.Ledger.Lost, n.AwaitWitnesses, n.AwaitWitnessesOfWrites
 	s.signals.timeline = func() string { return n.Ledger.Superblock().HighWaterMark.Timeline() }
 	s.farPeers = n.Mesh.Multiplexed
-	s.sendSeats, s.queue.notify = n.SendSeats, s.notify
+	s.sendSeats, s.askMixer, s.queue.notify = n.SendSeats, n.AskMixer, s.notify
+	s.memberList = n.MemberList
 	s.memberStates, s.onS3, s.wall = n.MemberStates, n.S3 != "", n.Wall
 	n.Metrics.MustRegister(storageGauge(s.onS3), census{s})
 	// The work outlives ctx, for the requests in flight.
@@ -168,6 +170,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		select {
 		case <-ctx.Done():
 		case <-n.Draining():
+			s.signals.drain(ctx)
 		}
 		s.signals.close()
 	}()
@@ -175,8 +178,9 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	n.Mesh.Mux.Handle(federation.Prefix+"/", s.cells.Handler(fromOtherCells(routes)))
 	n.Mesh.Mux.Handle("GET "+audience.Path, audience.Handler(func(string) audience.Counts { return s.signals.census.Totals() }))
 	n.Mesh.Mux.Handle("GET "+bans.Path(n.Superblock().Cell), &s.bans)
+	n.Mesh.Mux.Handle("GET "+presence.OutcomePath, &s.presenceBoard)
 	n.Mesh.Mux.Handle("/v1/rooms/", routes) // An edge is a client for each of its RTMP encoders.
-	n.ServePublic(ctx, routes)
+	n.ServePublicUntil(ctx, s.signals.closed, routes)
 	s.awaitDispensable(ctx)
 	return nil
 }
@@ -213,7 +217,10 @@ type server struct {
 
 	endsSeen     sync.Map // See endSeen.
 	sendSeats    func(ctx context.Context, via string, to room.Assignment, r *ledger.Room) error
+	askMixer     func(ctx context.Context, via, mixer string, q commitlog.Question) error
+	sharedReads  *ledger.SharedReads // for the revocations that wait for mixers
 	memberStates func(context.Context, ledger.Members) map[string]ledgermember.Health
+	memberList   func() ledger.Members
 	onS3         bool
 	// storesLacking says why too few stores are in reach to save a pack, or returns nil.
 	storesLacking func() error
@@ -231,7 +238,8 @@ type server struct {
 	signals   *signals
 	limiters  *otter.Cache[any, *rate.Limiter]
 
-	requested atomic.Bool // An API request has passed its guard since trackPresence last looked.
+	presenceBoard presence.Board
+	requested     atomic.Bool // An API request has passed its guard since trackPresence last looked.
 }
 
 func newServer(
@@ -247,13 +255,15 @@ func newServer(
 		cells: federation.New(federation.Config{}), tokens: token.NewKey(secret),
 		metrics: metrics, health: monitor, wall: time.Now, monotonic: clock.New(),
 		cell: model, admission: admitter, turns: shed.NewQueue(shed.RequestsPerRound),
-		queue: newQueue(metrics), signals: newSignals(mirror, roomClock, metrics), limiters: newLimiters(),
+		queue: newQueue(metrics), signals: newSignals(name, mirror, roomClock, metrics), limiters: newLimiters(),
 	}
+	s.sharedReads = ledger.NewSharedReads(l)
 	s.lastCatalog.Store(new(ledger.Catalog))
 	s.register = func(context.Context, room.ID, *feed.Head) error { return nil }
 	s.registerAccess = func(context.Context, room.ID, room.Participants) error { return nil }
 	s.ledgerFormat = func() int { return format.Rolling }
 	s.storesLacking = func() error { return nil }
+	s.memberList = func() ledger.Members { return ledger.Members{} }
 	s.viewerKeys = token.NewViewerKeys(secret)
 	return s
 }
@@ -262,7 +272,7 @@ func newServer(
 func (s *server) work(ctx context.Context) {
 	var wg sync.WaitGroup
 	batcher := NewBatcher(s.cell, s.admission)
-	batcher.Salts = s.roomIDSalts
+	batcher.Salts, batcher.RelayTime = s.roomIDSalts, s.relayTime
 	batcher.predates, batcher.timeline = s.predates, s.signals.timelineHash
 	batcher.webhook = s.config.Webhook != ""
 	wg.Go(func() { s.queue.serve(ctx, batcher, s.ledger, s.clock, ledger.BatchInterval) })
@@ -270,6 +280,7 @@ func (s *server) work(ctx context.Context) {
 	wg.Go(func() { s.pauses.Watch(ctx) })
 	wg.Go(func() { s.plan(ctx) })
 	wg.Go(func() { s.trackPresence(ctx) })
+	wg.Go(func() { s.borrowPresence(ctx) })
 	wg.Go(func() { s.followTakeovers(ctx) })
 	wg.Go(func() { s.countViewers(ctx) })
 	wg.Go(func() { s.publishBans(ctx) })
@@ -286,6 +297,7 @@ func (s *server) work(ctx context.Context) {
 }
 
 // plan steps the planner, at once after a change of a node's state and otherwise every planInterval.
+// An API node only keeps its model current, for admission and for its heartbeats.
 func (s *server) plan(ctx context.Context) {
 	planner := placement.NewPlanner(s.cell, s.name, s.config.Webhook != "")
 	changes := s.mirror.Subscribe()
@@ -301,6 +313,11 @@ func (s *server) plan(ctx context.Context) {
 			if !changes.Take().Nodes {
 				continue
 			}
+		}
+		if s.isAPINode() {
+			s.cell.Open()
+			s.cell.Close()
+			continue
 		}
 		actions, err := planner.Step(ctx, s.ledger, s.clock.Now())
 		if err != nil && ctx.Err() == nil {

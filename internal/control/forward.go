@@ -52,6 +52,10 @@ func (s *server) forward(ctx huma.Context, next func(huma.Context)) {
 	case refusal != nil:
 		writeRefusal(ctx, refusal)
 	case to.ID == "" || to.ID == s.cells.Directory().Self:
+		if ctx.Param("room") != "" {
+			_, w := humago.Unwrap(ctx)
+			s.signals.steering.label(w.Header())
+		}
 		next(ctx)
 	default:
 		if refusal := s.proxy(ctx, to); refusal != nil {
@@ -173,7 +177,9 @@ func (s *server) proxy(ctx huma.Context, to ledger.Cell) *api.Error {
 	for name, values := range res.Header {
 		w.Header()[name] = values
 	}
-	w.Header()[api.ControlHeader] = to.URLs(ledger.Control)
+	if res.Header.Get(api.ControlHeader) == "" { // A cell that has API nodes names them itself.
+		w.Header()[api.ControlHeader] = to.URLs(ledger.Control)
+	}
 	w.WriteHeader(res.StatusCode)
 	switch {
 	case streaming:

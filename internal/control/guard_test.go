@@ -51,6 +51,8 @@ var credentialTable = map[string]struct{ body, allowed string }{
 	"GET /v1/rooms/{room}/signals":      {"", "operator host guest asker in-the-URL"},
 	"POST /v1/rooms/{room}/asks":        {`{"name":"Ann"}`, "operator host audience viewer"},
 
+	"POST /v1/rooms/{room}/relay-checks": {`{"relay":"relay-0","version":1}`, "operator host guest"},
+
 	"PATCH /v1/rooms/{room}/layout":  {`{"kind":"grid"}`, "operator host"},
 	"POST /v1/rooms/{room}/images":   {string(greyPNG(8)), "operator host"},
 	"POST /v1/rooms/{room}/messages": {`{"data":"hello"}`, "operator host"},

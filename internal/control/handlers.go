@@ -115,19 +115,12 @@ func (s *server) showRoom(ctx context.Context, in *InRoom) (*output[api.RoomDeta
 	r, refusal := s.lookUpDetails(ctx, in.Room)
 	detail := api.RoomDetail{
 		Room: s.describe(r), State: r.Details.Public(&r.Seats),
-		Feeds: []string{}, AdaptiveFeeds: []string{}, Watch: []string{}, Control: []string{},
+		Feeds: []string{}, AdaptiveFeeds: []string{}, Watch: []string{},
 		ICEServers: s.iceServers(holder(ctx), &r.Seats),
 		Presence:   s.signals.presenceIn(&r),
 		Sites:      *s.signals.sites.Load(),
 	}
-	for _, n := range s.mirror.Nodes(ledger.Control) {
-		detail.Control = append(detail.Control, n.URL)
-	}
-	for _, c := range s.cells.Directory().Others() {
-		if s.cells.Reachable(c) {
-			detail.Control = append(detail.Control, c.URLs(ledger.Control)...)
-		}
-	}
+	detail.Control, detail.Fallback = s.controlURLs()
 	for _, edge := range slices.Concat(s.edgeURLs()) {
 		detail.Feeds = append(detail.Feeds, edge+"/live/"+string(r.ID)+"/index.m3u8")
 		detail.AdaptiveFeeds = append(detail.AdaptiveFeeds, edge+"/live/"+string(r.ID)+"/main.m3u8")
@@ -254,6 +247,12 @@ func (s *server) follow(ctx context.Context, in *struct {
 ) (*huma.StreamResponse, error) {
 	if s.signals.cutOff.Load() {
 		return nil, reply(refuse(api.Unavailable, "this node is out of touch with its cell; try another"))
+	}
+	if s.signals.draining.Load() {
+		return nil, reply(refuse(api.Unavailable, "this node is draining; try another"))
+	}
+	if refusal := s.signals.steering.awaitOpening(ctx); refusal != nil {
+		return nil, reply(refusal)
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout) // Only for the opening.
 	defer cancel()

@@ -7,6 +7,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/control/health"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/heartbeat"
 )
@@ -17,6 +18,10 @@ func (s *server) hear(h heartbeat.Heartbeat, waited time.Duration) {
 	if s.health.Hear(s.monotonic.Now(), waited, h) {
 		s.metrics.heartbeats.Observe(waited.Seconds())
 	}
+}
+
+func (s *server) relayTime(p *room.Placement) clock.Time {
+	return s.health.RelayTime(s.monotonic.Now(), p)
 }
 
 // awaitHeartbeats gives every node the time to send one, so that admission has their reports from the start.

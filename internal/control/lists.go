@@ -157,7 +157,9 @@ func (s *server) listNodes(ctx context.Context, in *InCell) (*output[api.NodeLis
 		}
 		nodes := s.admission.Nodes()
 		exposed, alone := s.exposedRooms()
+		fatal := s.fatalMembers()
 		for i := range nodes {
+			nodes[i].ZoneHoldsLedger = slices.ContainsFunc(fatal, func(n ledger.Node) bool { return n.Name == nodes[i].Name })
 			nodes[i].Cell, nodes[i].Exposed, nodes[i].Alone = s.cells.Name(), exposed[nodes[i].Name], alone[nodes[i].Name]
 		}
 		return api.NodeList{Nodes: nodes}, nil

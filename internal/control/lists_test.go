@@ -27,7 +27,7 @@ func TestANodeWhoseMirrorIsBehindAnswersNoReadFromIt(t *testing.T) {
 	id, tokens := f.show(0)
 	other := f.servers[0]
 	behind := newServer(Config{}, "behind", secret, f.kv, ledger.NewMirror(), other.clock, other.peers, prometheus.NewRegistry())
-	behind.catalog, behind.cells = other.catalog, other.cells
+	behind.catalog, behind.cells, behind.tracks = other.catalog, other.cells, other.tracks
 	behind.mirror.Apply(f.kv.Since(ledger.StatePrefix, 0))
 	must(f.operator.EndRoom(t.Context(), id))
 	must(f.operator.Drain(t.Context(), "mixer-0"))

@@ -15,7 +15,6 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	ledgermember "kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/node"
-	"kiteline.dev/kiteline/internal/recording/bucket"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/sys/retry"
 	"kiteline.dev/kiteline/internal/wire/api"
@@ -161,16 +160,19 @@ func (s *server) awaitDispensable(ctx context.Context) {
 // Otherwise it returns the compares that keep that true.
 func (c nodeSnapshot) mayDrainStore(n ledger.Node) (unchanged []ledger.Compare, _ *api.Error) {
 	var draining []string
+	var listed, staying []ledger.Node
 	for _, store := range c.nodes {
 		if store.Role != ledger.Store {
 			continue
 		}
-		unchanged = append(unchanged, ledger.Unchanged(ledger.NodeKey(store.Name), store.Rev))
+		listed, unchanged = append(listed, store), append(unchanged, ledger.Unchanged(ledger.NodeKey(store.Name), store.Rev))
 		if store.Drain {
 			draining = append(draining, store.Name)
+		} else if store.Name != n.Name {
+			staying = append(staying, store)
 		}
 	}
-	if others := len(unchanged) - 1; others-len(draining) < min(bucket.Quorum, others) {
+	if len(draining) > 0 && !ledger.QuorumWithoutOne(listed).MetBy(staying) {
 		return nil, refuse(api.Unsafe,
 			"%s has been drained, and too few stores would be left without %s too; start it again first, or add a store", draining[0], n.Name)
 	}
@@ -384,8 +386,15 @@ func storeIsSpare(c *cell.Cell, name string) error {
 	defer c.Close()
 	stores := c.Nodes(ledger.Store)
 	up := slices.DeleteFunc(slices.Clone(stores), func(m *cell.Node) bool { return m.Name == name || m.State != ledger.Up })
-	if need := max(1, min(bucket.Quorum, len(stores)-1)); len(up) < need {
-		return fmt.Errorf("%d other stores are up, and %d must be; start or add a store first", len(up), need)
+	records := func(nodes []*cell.Node) (records []ledger.Node) {
+		for _, n := range nodes {
+			records = append(records, n.Node)
+		}
+		return records
+	}
+	need := ledger.QuorumWithoutOne(records(stores))
+	if need.Stores = max(1, need.Stores); !need.MetBy(records(up)) {
+		return fmt.Errorf("%d other stores are up, and %v must be; start or add a store first", len(up), need)
 	}
 	for _, holder := range up {
 		for _, absent := range stores {

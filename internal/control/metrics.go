@@ -79,6 +79,8 @@ var (
 		"in bytes or in inodes. At 1 it no longer counts for admission.", []string{"node", "role"}, nil)
 	fullDesc = prometheus.NewDesc("kiteline_control_disk_full",
 		"1 if a store refuses media, or a member of the ledger cannot start, for lack of space.", []string{"node", "role"}, nil)
+	zoneDesc = prometheus.NewDesc("kiteline_control_zone_holds_ledger",
+		"1 if one zone holds so many of the ledger's members that the others are no majority.", nil, nil)
 	fillDesc = prometheus.NewDesc("kiteline_control_fill",
 		"The share of a resource that is spoken for, after the reserve. Rooms are refused at 1.", []string{"resource"}, nil)
 )
@@ -91,6 +93,7 @@ func (census) Describe(descs chan<- *prometheus.Desc) {
 	descs <- nodesDesc
 	descs <- diskDesc
 	descs <- fullDesc
+	descs <- zoneDesc
 }
 
 func (r census) Collect(out chan<- prometheus.Metric) {
@@ -103,6 +106,7 @@ func (r census) Collect(out chan<- prometheus.Metric) {
 	for _, resource := range capacity.Resources {
 		out <- prometheus.MustNewConstMetric(fillDesc, prometheus.GaugeValue, resource.Fill, resource.Name)
 	}
+	out <- prometheus.MustNewConstMetric(zoneDesc, prometheus.GaugeValue, float64(min(1, len(r.fatalMembers()))))
 	nodes := map[[2]string]float64{}
 	for _, n := range r.admission.Nodes() {
 		if record, _ := r.mirror.Node(n.Name); record.Far {

@@ -72,9 +72,22 @@ func (s *server) notifyOfTimeout(ctx context.Context, state ledger.Room, e room.
 
 // notify returns nil once the change that r has made is in force at the room's nodes.
 func (s *server) notify(ctx context.Context, r *Request) *api.Error {
-	if r.Open != nil || !concernsNodes(r.Event) || r.State.SeatsRev == 0 {
+	switch {
+	case r.Open != nil || r.State.SeatsRev == 0:
 		return nil
+	case revokes(r.Event, &r.State.Seats):
+		confirmed, state := make(chan *api.Error, 1), r.State
+		go func() { confirmed <- s.awaitMixer(ctx, &state) }()
+		refusal := s.deliver(ctx, r)
+		return cmp.Or(refusal, <-confirmed)
+	case concernsNodes(r.Event):
+		return s.deliver(ctx, r)
 	}
+	return nil
+}
+
+// deliver returns nil once the room's nodes have the seats that they need.
+func (s *server) deliver(ctx context.Context, r *Request) *api.Error {
 	n := &notice{s, r.Event, r.State, map[recipient]*progress{}, make(chan receipt)}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -112,7 +125,7 @@ func (n *notice) unheardBy(node string) *api.Error {
 	return refuse(api.Unavailable, "the change to room %s is made, but %s has not heard of it; %s", n.state.ID, node, advice)
 }
 
-// assignments returns those whose holders must have the change. A revocation fences the mixer's commits, so that is only sent it.
+// assignments returns those whose holders must have the change. The mixer is only sent a revocation: see [server.awaitMixer].
 func (n *notice) assignments() []room.Assignment {
 	p := &n.state.Placement
 	switch {

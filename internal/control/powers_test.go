@@ -19,9 +19,9 @@ import (
 
 var ranks = []string{"none", "audience", "guest", "moderator", "host", "operator", "nobody"}
 
-// documentedRanks returns a table of docs/security.md, as the cells that follow each name in its first column.
+// documentedRanks returns a table of docs/operations/security.md, as the cells that follow each name in its first column.
 func documentedRanks(heading string) map[string][]string {
-	_, table, _ := strings.Cut(string(must(os.ReadFile("../../docs/security.md"))), "\n| "+heading)
+	_, table, _ := strings.Cut(string(must(os.ReadFile("../../docs/operations/security.md"))), "\n| "+heading)
 	table, _, _ = strings.Cut(table, "\n\n")
 	rows := map[string][]string{}
 	for _, line := range strings.Split(table, "\n")[2:] {

@@ -28,13 +28,14 @@ type relayReport struct {
 	asked clock.Time
 }
 
-// trackPresence drives a [presence.Tracker] until ctx ends. Every control node runs
+// trackPresence drives a [presence.Tracker] until ctx ends. Every member of the ledger runs
 // one and acts on it. The writes are compare-and-swap, so the first of them wins.
 func (s *server) trackPresence(ctx context.Context) {
 	tracker := presence.NewTracker(s.config.Timeouts)
 	reports := make(chan relayReport)
 	ask, step := time.NewTicker(presenceInterval), time.NewTimer(presenceInterval)
 	defer ask.Stop()
+	step.Stop()
 	for {
 		select {
 		case <-ctx.Done():
@@ -42,6 +43,9 @@ func (s *server) trackPresence(ctx context.Context) {
 		case r := <-reports:
 			tracker.Hear(r.asked, r.relay, r.Report)
 		case <-ask.C:
+			if s.isAPINode() {
+				continue
+			}
 			for _, n := range slices.Concat(s.mirror.Nodes(ledger.Relay), s.mirror.Nodes(ledger.Mixer), s.troubledEdges()) {
 				if n.State != ledger.Down { // One that is down may not know the seats.
 					go s.askRelay(ctx, s.monotonic.Now(), n, reports)
@@ -49,16 +53,47 @@ func (s *server) trackPresence(ctx context.Context) {
 			}
 			step.Reset(presenceInterval / 5) // An answer that takes longer serves the next step.
 		case <-step.C:
-			conditions := presence.Conditions{
-				LedgerAvailable: s.hasLedger(), Requested: s.requested.Swap(false), Signaling: s.signals.hasSpeakers(),
+			outcome := tracker.Step(s.monotonic.Now(), s.presenceBoard.Amend(s.conditions(), s.isRunning), s.mirror.Room)
+			if s.signals.setPresence(outcome); !s.signals.cutOff.Load() {
+				s.presenceBoard.Post(outcome)
 			}
-			outcome := tracker.Step(s.monotonic.Now(), conditions, s.mirror.Room)
-			s.signals.setPresence(outcome)
 			// The rest come up again at the next step.
 			batch := outcome.Expired[:min(len(outcome.Expired), ledger.RoomsPerTxn)]
 			if err := s.applyTimeouts(ctx, batch); err != nil && ctx.Err() == nil {
 				slog.Warn("cannot free seats or end empty rooms just now", "err", err)
 			}
+		}
+	}
+}
+
+func (s *server) conditions() presence.Conditions {
+	return presence.Conditions{LedgerAvailable: s.hasLedger(), Requested: s.requested.Swap(false), Signaling: s.signals.hasSpeakers()}
+}
+
+func (s *server) isRunning(name string) bool {
+	n, ok := s.mirror.Node(name)
+	return ok && n.State != ledger.Down
+}
+
+// borrowPresence takes each outcome from a member's tracker while this is an API node, until ctx ends. It stays with a member
+// that answers. If none does, what was last heard lapses as a relay's report would.
+func (s *server) borrowPresence(ctx context.Context) {
+	for turn, heard := 0, s.monotonic.Now(); clock.Sleep(ctx, presenceInterval/5); {
+		members := slices.DeleteFunc(s.mirror.Nodes(ledger.Control), func(n ledger.Node) bool { return n.API || n.State == ledger.Down })
+		if !s.isAPINode() || len(members) == 0 {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, presence.MaxReportAge/2)
+		outcome, err := presence.AwaitOutcome(asking, s.peers, members[turn%len(members)].Addr, s.name, s.conditions())
+		cancel()
+		if err == nil {
+			heard = s.monotonic.Now()
+		} else {
+			slog.Debug("no presence from a member", "err", err)
+			turn++
+		}
+		if err == nil || s.monotonic.Now().Sub(heard) > presence.MaxReportAge {
+			s.signals.setPresence(outcome)
 		}
 	}
 }
@@ -88,7 +123,7 @@ func (s *server) applyTimeouts(ctx context.Context, expired []presence.Expiry) e
 	s.cell.Close()
 	// A leave is left to a node that has the room's position.
 	expired = slices.DeleteFunc(expired, func(e presence.Expiry) bool {
-		return e.Changes[0].Op != room.End && outdated(positions[e.Room.ID], now)
+		return e.Changes[0].Op != room.End && outdated(positions[e.Room.ID], changeTime(now, s.relayTime(&e.Room.Placement)))
 	})
 	if len(expired) == 0 {
 		return nil
@@ -102,10 +137,11 @@ func (s *server) applyTimeouts(ctx context.Context, expired []presence.Expiry) e
 				return fmt.Errorf("apply a timeout to room %s: %w", e.Room.ID, err)
 			}
 		}
-		if seats.Date(&e.Room.Seats, now); seats.Ended {
+		at := changeTime(now, s.relayTime(&e.Room.Placement))
+		if seats.Date(&e.Room.Seats, at); seats.Ended {
 			seats.EndedAt = now
 		}
-		placeRevocations(&seats, e.Room.Seats.Version, &e.Room.Placement, positions[e.Room.ID], now)
+		placeRevocations(&seats, e.Room.Seats.Version, &e.Room.Placement, positions[e.Room.ID], at)
 		txns[i], next[i] = ledger.Vacate(e.Room, seats), seats
 		if s.config.Webhook != "" {
 			owed, _ := e.Room.Details.EventsAfter(&seats, e.Room.Seats.Version)

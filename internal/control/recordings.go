@@ -146,6 +146,13 @@ func (s *server) ownRecordings(ctx context.Context, after catalog.Cursor, limit 
 		}
 	}
 	feeds, err := s.catalog.List(ctx, s.ledger, after, limit, ends)
+	if err == nil {
+		listed := make([]*ledger.Feed, len(feeds))
+		for i := range feeds {
+			listed[i] = &feeds[i].Feed
+		}
+		err = s.tracks.heads.Complete(ctx, s.ledger, listed...)
+	}
 	if err != nil {
 		return list, refuse(api.Unavailable, "list the recordings: %v", err)
 	}

@@ -21,10 +21,23 @@ const longestErasure = 2 * time.Second
 // and not by who is overdue: a control node that hears nobody finds nobody overdue.
 func outdated(at room.Position, now clock.Time) bool { return now.Sub(at.Relayed) > longestErasure }
 
+// changeTime returns the time by which to date a room's changes, given this node's room clock and [health.Monitor.RelayTime].
+// A clock that is ahead of the relays' would put a revocation in the future, and the feed could keep its speaker until then.
+// A lead of up to one heartbeat's interval is within the margin that every position has.
+func changeTime(now, relayTime clock.Time) clock.Time {
+	if relayTime != 0 && now.Sub(relayTime) > heartbeat.Interval(ledger.Relay) {
+		return relayTime
+	}
+	return now
+}
+
+// changeTime is for the update's room.
+func (u *update) changeTime() clock.Time { return changeTime(u.now, u.RelayTime(&u.Placement)) }
+
 // awaitsPosition reports whether the room's requests, of which first is the oldest, should wait for a newer position:
 // a node that wakes from a pause or a cut finds its clients' requests before it has heard the relays again.
 func (u *update) awaitsPosition(first *Request) bool {
-	if at := u.cell.Position(&u.Placement); at.Relayed == 0 || u.now.Sub(at.Relayed) <= staleRelayed {
+	if at := u.cell.Position(&u.Placement); at.Relayed == 0 || u.changeTime().Sub(at.Relayed) <= staleRelayed {
 		return false
 	}
 	first.heldSince = cmp.Or(first.heldSince, u.now)

@@ -48,7 +48,8 @@ func (s *server) signRoomID(ctx context.Context) (api.RoomID, *api.Error) {
 	if name != room.DefaultCell || len(d.Cells) > 1 {
 		id = id.In(name)
 	}
-	return api.RoomID{ID: id, Cell: name, Control: d.Own().URLs(ledger.Control)}, nil
+	control, fallback := s.signals.steering.ownURLs()
+	return api.RoomID{ID: id, Cell: name, Control: control, Fallback: fallback}, nil
 }
 
 func (s *server) openRoom(ctx context.Context, in *inRoomBody[*api.NewRoom]) (*output[api.CreatedRoom], error) {

@@ -67,6 +67,7 @@ func (s *server) routes() http.Handler {
 	huma.Register(a, created(s.uploaded(s.route("POST /v1/rooms/{room}/images", room.SetLayout, "Upload an image"))), s.uploadImage)
 	huma.Register(a, withMessage(s.route("POST /v1/rooms/{room}/messages", room.SendMessage, "Send a timed message")), s.sendMessage)
 	huma.Register(a, withSDP(s.route("POST /v1/rooms/{room}/offers", room.Attend, "Connect to a relay")), s.offer)
+	huma.Register(a, s.route("POST /v1/rooms/{room}/relay-checks", room.Attend, "Check that a relay has the seats"), s.checkRelay)
 	huma.Register(a, created(withSDP(s.route("POST /v1/rooms/{room}/whip", room.Attend, "Take a seat by WHIP"))), s.whip)
 	huma.Register(a, withSDP(s.route("PATCH /v1/rooms/{room}/whip", room.Attend, "Trickle ICE candidates by WHIP")), s.trickle)
 	huma.Register(a, s.route("GET /v1/rooms/{room}/whip", room.Attend, "Check a WHIP endpoint"), s.checkWHIP)
@@ -134,7 +135,8 @@ func streamed(a huma.API, op huma.Operation) huma.Operation {
 	signal := a.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[api.Signal](), true, "")
 	op.Responses = map[string]*huma.Response{"200": {
 		Description: "Server-sent events, each holding one Signal, and a comment at least every second, " +
-			"or within N after the comment ':busy N'. An event called farewell is the last.",
+			"or within N after the comment ':busy N'. The comment ':move' asks the client to resume at an API node. " +
+			"An event called farewell is the last.",
 		Content: map[string]*huma.MediaType{"text/event-stream": {Schema: signal}},
 	}}
 	return op
@@ -177,5 +179,5 @@ func welcome(next http.Handler) http.Handler {
 
 func allowAnyOrigin(h http.Header) {
 	h.Set("Access-Control-Allow-Origin", "*")
-	h.Set("Access-Control-Expose-Headers", "Retry-After, Location, Link")
+	h.Set("Access-Control-Expose-Headers", "Retry-After, Location, Link, "+api.ControlHeader+", "+api.FallbackHeader)
 }

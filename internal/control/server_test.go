@@ -92,6 +92,7 @@ func newFront(t testing.TB, config Config) *front {
 	for range 2 {
 		s := newServer(config, "control", secret, f.kv, ledger.NewMirror(), clock.New(), relay.Client(), prometheus.NewRegistry())
 		s.tracks, s.uploads = newTrackReaders(f.read), newUploads(func(context.Context, pack.Pack) error { return nil })
+		s.sendSeats = func(context.Context, string, room.Assignment, *ledger.Room) error { return nil }
 		s.catalog, s.deleter = catalog.New(f.read), catalog.NewDeleter(f.kv, func(context.Context, pack.Pack) error { return nil })
 		go s.mirror.Follow(t.Context(), f.kv)
 		batcher := NewBatcher(s.cell, s.admission)

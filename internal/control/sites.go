@@ -111,10 +111,11 @@ func (s *server) amendPlacement(ctx context.Context, id room.ID, amend func(*cel
 	for enough := seated; ; enough = nothing {
 		r, refusal := s.lookUp(ctx, id, enough)
 		next := cell.NewRoom(r)
+		next.Placement.SkipLostVersions(s.mirror.ColdStart())
 		if refusal != nil || !seated(&r) || !amend(next, holder(ctx).in(&r.Seats)) {
 			return refusal
 		}
-		if res, err := s.ledger.Do(ctx, ledger.Place(id, r.PlacementRev, next.Placement)); err != nil {
+		if res, err := s.ledger.Do(ctx, ledger.Reassign(id, r.PlacementRev, next.Placement)); err != nil {
 			return refusalOf(id, err)
 		} else if res.OK {
 			return refusalOf(id, s.mirror.WaitFor(ctx, res.Rev))

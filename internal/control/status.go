@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/recording/bucket"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -76,8 +75,10 @@ func (s *server) ownStatus(ctx context.Context) (api.Status, *api.Error) {
 	found.judgeRoles(s.nodesOfOwnRegion())
 	if !s.onS3 {
 		found.judgeStores(nodes, s.storesLacking())
+		found.judgeStoreZones(s.nodesOfOwnRegion())
 	}
 	found.judgeNodes(nodes)
+	found.judgeMembers(s.fatalMembers())
 	found.judgeCapacity(s.ownCapacity(), s.cells.Directory().Own().State)
 	found.judgeFeeds(rooms)
 	for i := range found {
@@ -101,12 +102,13 @@ func (s *server) sampleRooms(ctx context.Context) (sample []api.RoomStatus, _ er
 		ids[i] = rooms[i].ID
 	}
 	now := s.clock.Now() // The time is taken first, so that a slow read does not make the feeds seem late.
-	heads, err := ledger.Heads(ctx, s.ledger, ids)
+	// A head that the stores do not give is taken at its checkpoint. The feed then counts as stalled, as it is for its viewers.
+	heads, err := s.tracks.heads.Heads(ctx, s.ledger, ids)
 	for i, head := range heads {
 		r := rooms[i]
 		r.Details = nil // A list of rooms has no metadata.
 		status := api.RoomStatus{Room: s.describe(r)}
-		status.Feed, status.BehindS = feedState(&r, &head.Head, now)
+		status.Feed, status.BehindS = feedState(&r, &head.Head.Head, now)
 		if status.Private { // The expiry is rounded, so that the token stays the same from one request to the next.
 			status.ViewerToken = s.viewerKeys.Sign(r.ID, now.UTC().Truncate(time.Hour).Add(viewerTokenLife))
 		}
@@ -155,16 +157,17 @@ func (f *findings) judgeRoles(nodes []ledger.Node) {
 
 // judgeStores reports that too few stores can take a pack. lacking is what the node's own connections say of that.
 func (f *findings) judgeStores(nodes []api.Node, lacking error) {
-	var all, usable int
+	var all, usable []ledger.Node
 	for _, n := range nodes {
 		if n.Role != string(ledger.Store) {
 			continue
 		}
-		if all++; n.State != string(ledger.Down) && (n.Disk == nil || n.Disk.State != api.DiskFull) {
-			usable++
+		store := ledger.Node{Name: n.Name, Zone: n.Zone}
+		if all = append(all, store); n.State != string(ledger.Down) && (n.Disk == nil || n.Disk.State != api.DiskFull) {
+			usable = append(usable, store)
 		}
 	}
-	if lacking != nil || usable < min(bucket.Quorum, all) {
+	if lacking != nil || !ledger.QuorumOf(all).MetBy(usable) {
 		f.add(api.HealthCritical, "Too few stores are up, in reach and not full, so no room can open and no feed can be saved.")
 	}
 }

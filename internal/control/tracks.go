@@ -21,6 +21,7 @@ import (
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/recording/bucket"
 	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/recording/commitlog"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/room"
@@ -44,10 +45,20 @@ type trackReaders struct {
 	downloads *connlimit.Pool
 	// bucket is the cell's.
 	bucket bucket.Bucket
+	// heads finds the committed heads of live rooms.
+	heads *commitlog.Reader
 }
 
 func newTrackReaders(fetch func(context.Context, feed.Ref) ([]byte, error)) *trackReaders {
-	return &trackReaders{fetch: fetch, reads: semaphore.NewWeighted(maxTrackReads), downloads: connlimit.NewPool(maxTrackDownloads)}
+	t := &trackReaders{fetch: fetch, reads: semaphore.NewWeighted(maxTrackReads), downloads: connlimit.NewPool(maxTrackDownloads)}
+	// A head is small, and the status page needs it promptly, so it waits behind no download.
+	readHead := func(ctx context.Context, ref feed.Ref) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, feed.SegmentDuration)
+		defer cancel()
+		return fetch(ctx, ref)
+	}
+	t.heads = &commitlog.Reader{Read: readHead, Parallel: maxTrackReads}
+	return t
 }
 
 func (t *trackReaders) read(ctx context.Context, ref feed.Ref) ([]byte, error) {
@@ -84,7 +95,11 @@ func (s *server) recordingOf(ctx context.Context, id room.ID) (*track.Recording,
 	if err != nil {
 		return nil, refusalOf(id, err)
 	}
-	head, found := heads[0].Head, heads[0].Rev != 0 && !heads[0].Deleted
+	live := ledger.Feed{Room: id, Head: heads[0]}
+	if err := s.tracks.heads.Complete(ctx, s.ledger, &live); err != nil {
+		return nil, tracksUnreadable(id, err)
+	}
+	head, found := live.Head.Head, heads[0].Rev != 0 && !heads[0].Deleted
 	if heads[0].Rev == 0 {
 		head, found, err = s.catalog.Head(ctx, current.Root, id)
 	} else if heads[0].Damaged {

@@ -111,8 +111,7 @@ func (s *signals) wakeForViewers(before, after audience.Counts) {
 		}
 		for _, st := range streams {
 			if st.viewers.wanted {
-				s.wake(id)
-				break
+				st.wakeUp()
 			}
 		}
 	}

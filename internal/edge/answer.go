@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -77,12 +78,17 @@ func (a *answer) headers(set func(name, value string)) {
 		set("Retry-After", "1")
 	}
 	if a.status == http.StatusUnauthorized {
-		set("WWW-Authenticate", "Bearer")
+		set("Www-Authenticate", "Bearer")
 	}
 }
 
 func (a answer) writeTo(w http.ResponseWriter) {
-	a.headers(w.Header().Set)
+	// The names are canonical already, and the values share one allocation.
+	header, values := w.Header(), make([]string, 0, 8)
+	a.headers(func(name, value string) {
+		values = append(values, value)
+		header[name] = slices.Clip(values[len(values)-1:])
+	})
 	w.WriteHeader(a.status)
 	for _, b := range a.body {
 		_, _ = w.Write(b) // the viewer has left

@@ -13,6 +13,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/stack"
 )
 
 const (
@@ -127,6 +128,7 @@ func (c *cache) join(id room.ID, ref feed.Ref) *flight {
 		f = &flight{began: time.Now(), before: c.fetched.Load(), done: make(chan struct{})}
 		c.flights[ref] = f
 		go func() {
+			stack.Grow()
 			f.data, f.err = c.load(id, ref)
 			c.mu.Lock()
 			delete(c.flights, ref)

@@ -92,6 +92,9 @@ func (c *otherCells) doubt(id room.ID, err error) error {
 // upstreamOf returns the way to a room's cell, or nil if the room is ours to answer for.
 func (c *otherCells) upstreamOf(id room.ID) *upstream {
 	known := c.known.Load()
+	if len(known.upstreams) == 0 {
+		return nil
+	}
 	if cell, ok := known.directory.Elsewhere(id); ok && id.Valid() {
 		return known.upstreams[cell.ID]
 	}
@@ -136,7 +139,7 @@ func (c *otherCells) find(ctx context.Context, u *upstream, p pass, r request) (
 			return answer{}, errBadReload
 		}
 		req.path += fmt.Sprintf("?_HLS_msn=%d&_HLS_part=%d", part.Segment(), part%feed.PartsPerSegment)
-		req.due, req.live = feed.SegmentDuration/feed.PartsPerSegment, watched && listed(part)
+		req.due, req.live = feed.PartLength, watched && listed(part)
 	case f.kind == mediaFile:
 		req.live = watched && listed(f.first)
 		req.bulk = !req.live

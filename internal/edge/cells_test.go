@@ -38,6 +38,17 @@ func (l *pipeListener) Accept() (net.Conn, error) {
 	}
 }
 
+// dial fails once the test has ended. A transport's dial may outlive its request, if that has found another connection.
+func (l *pipeListener) dial() (net.Conn, error) {
+	ours, theirs := net.Pipe()
+	select {
+	case l.conns <- theirs:
+		return ours, nil
+	case <-l.done:
+		return nil, net.ErrClosed
+	}
+}
+
 type mortalConn struct {
 	net.Conn
 	dead *atomic.Bool
@@ -76,9 +87,7 @@ func twoCellsOver(o *origin, path func(http.RoundTripper) http.RoundTripper) (fa
 		o.t.Cleanup(func() { _ = server.Close() })
 	}
 	transport := &http.Transport{DialTLSContext: func(_ context.Context, _, addr string) (net.Conn, error) {
-		ours, theirs := net.Pipe()
-		homes[addr].conns <- theirs
-		return ours, nil
+		return homes[addr].dial()
 	}}
 	o.t.Cleanup(transport.CloseIdleConnections)
 

@@ -5,7 +5,7 @@
 // shown. It fetches a part once and renders a playlist once, however many wait
 // for them, and does nothing for a room that nobody watches. Only a room's two
 // owners read the ledger and the stores for it (owners.go). An edge keeps no state
-// that matters, and a file is the same for every viewer, so a CDN can stand in front (docs/viewers.md).
+// that matters, and a file is the same for every viewer, so a CDN can stand in front (docs/guides/viewers.md).
 //
 // It serves the feeds of the service's other cells too, from their edges (cells.go).
 package edge
@@ -23,7 +23,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/recording/bucket"
-	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/audience"
@@ -54,12 +54,13 @@ func Run(stopping context.Context, n *node.Node, config Config) error {
 		return err
 	}
 	parts := newCache(config.CacheMB<<20, saved.Read)
-	feeds := &hls{name: n.Name, heads: newHeads(n.Ledger, catalog.New(parts.read), n.Clock.Now), cache: parts, cell: n.Mirror}
+	feeds := &hls{name: n.Name, heads: newHeads(n.Ledger, n.Ledger, parts.read, n.Clock.Now), cache: parts, cell: n.Mirror}
+	feeds.heads.logs.Begin = newProposals(func(ctx context.Context, ref feed.Ref) awaitBytes { return saved.Begin(ctx, ref).Await }).begin
 	feeds.notReady, feeds.heads.ledgerInReach = n.NotReady, n.Ledger.InReach
-	feeds.heads.owners = &owners{self: n.Name, cell: n.Mirror, client: n.Mesh.Multiplexed}
+	feeds.heads.owners = &owners{self: n.Name, cell: n.Mirror, dial: n.Mesh.Dial}
 	parts.owners = feeds.heads.owners
 	feeds.roomBans = newRoomBans(feeds)
-	feeds.serveOwned(n.Mesh.Mux)
+	n.Mesh.Handle(lendingProtocol, feeds.lend)
 	feeds.downloads = newDownloads(feeds, n.Mesh.HTTP.Transport)
 	if n.Superblock().RecoveryGeneration > 1 { // Each recovery restarts the edges.
 		feeds.downloads.layouts.givenUp = func() *bucket.GivenUp { return bucket.NewGivenUp(n.Ledger, saved) }

@@ -36,9 +36,14 @@ type origin struct {
 	head   feed.Head
 	saved  sync.Map // feed.Ref to []byte
 	packs  uint64
+	log    *testLog // that continues the room, if any
+
+	growing sync.Mutex // held while the head grows, and while a timer's takeover reads it
 
 	reads, fetches       atomic.Int64
 	ledgerCut, storesCut atomic.Bool
+	hints                atomic.Int64 // keys that are watched
+	hintsLost            atomic.Bool
 	storeDelay           atomic.Int64
 	storeGap             atomic.Int64 // each fetch takes this much longer than the one before
 }
@@ -63,6 +68,10 @@ func (o *origin) save(data []byte) feed.Ref {
 }
 
 func (o *origin) commit() {
+	if o.log != nil {
+		o.log.commit("r", &o.head)
+		return
+	}
 	_, _ = o.ledger.Do(o.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey("r"), o.head.Encode())}})
 }
 
@@ -76,6 +85,8 @@ func (o *origin) mix(parts int) {
 }
 
 func (o *origin) add() {
+	o.growing.Lock()
+	defer o.growing.Unlock()
 	if page := o.head.NextPage(); page != nil {
 		o.head.Fold(o.save(page))
 	}
@@ -99,14 +110,35 @@ func (o *origin) Do(ctx context.Context, t ledger.Txn) (ledger.Result, error) {
 	return o.ledger.Do(ctx, t)
 }
 
+func (o *origin) Hint(key string, changed func()) (stop func()) {
+	o.hints.Add(1)
+	stopWatch := o.ledger.Hint(key, func() {
+		if !o.ledgerCut.Load() && !o.hintsLost.Load() {
+			changed()
+		}
+	})
+	return func() { o.hints.Add(-1); stopWatch() }
+}
+
 func (o *origin) fetch(ctx context.Context, ref feed.Ref) ([]byte, error) {
 	n := o.fetches.Add(1)
 	data, ok := o.saved.Load(ref)
-	if !ok {
+	if _, hangs := data.(hanging); hangs {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	} else if !ok {
 		return nil, fmt.Errorf("no store has pack %v", ref.Pack)
 	}
 	time.Sleep(time.Duration(o.storeDelay.Load() + n*o.storeGap.Load()))
 	return data.([]byte), travel(ctx, &o.storesCut)
+}
+
+func (o *origin) beginFetch(ctx context.Context, ref feed.Ref) awaitBytes {
+	var data []byte
+	var err error
+	done := make(chan struct{})
+	go func() { data, err = o.fetch(ctx, ref); close(done) }()
+	return func() ([]byte, error) { <-done; return data, err }
 }
 
 type reply struct {
@@ -122,7 +154,8 @@ func (o *origin) start(mesh *http.Client) *hls { return o.startAs(nil, mesh) }
 
 func (o *origin) startAs(owners *owners, mesh *http.Client) *hls {
 	parts := newCache(1<<20, o.fetch)
-	s := &hls{heads: newHeads(o, catalog.New(parts.read), func() clock.Time { return clock.At(time.Now()) }), cache: parts, cell: o.cell}
+	s := &hls{heads: newHeads(o, o, parts.read, func() clock.Time { return clock.At(time.Now()) }), cache: parts, cell: o.cell}
+	s.heads.logs.Begin = newProposals(o.beginFetch).begin
 	s.downloads, s.others = newDownloads(s, nil), newOtherCells(1<<20, upstreamClients{mesh, mesh})
 	s.heads.owners, parts.owners, s.roomBans = owners, owners, newRoomBans(s)
 	go s.heads.follow(o.t.Context())
@@ -356,6 +389,22 @@ func TestALongOutageOfTheLedgerSlowsAViewersRetries(t *testing.T) {
 	})
 }
 
+func TestAViewerWhoWaitsInAnOutageOfTheLedgerIsAnsweredAsItEnds(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		get := o.edge()
+		o.mix(4)
+		o.ledgerCut.Store(true)
+		o.expect(get("r/index.m3u8"), 503, "try another")
+		time.Sleep(blockLimit + pollTick)
+		o.add()
+		o.commit()
+		time.AfterFunc(refusalDelay/5, func() { o.ledgerCut.Store(false) })
+		if r := get("r/index.m3u8?_HLS_msn=2&_HLS_part=0"); r.Code != 200 || r.took > refusalDelay/5+2*pollTick {
+			t.Errorf("a viewer got %d after %v", r.Code, r.took)
+		}
+	})
+}
+
 func FuzzParseName(f *testing.F) {
 	f.Add("12.1.m4s")
 	f.Add("0.m4s")
@@ -449,17 +498,17 @@ func TestARecordingIsServedFromTheCatalog(t *testing.T) {
 
 func TestAHeadIsKnownBeforeAllOthersHaveBeenRead(t *testing.T) {
 	withOrigin(t, func(o *origin) {
-		h, ctx := newHeads(o, nil, func() clock.Time { return clock.At(time.Now()) }), o.t.Context()
+		h, ctx := newHeads(o, o, nil, func() clock.Time { return clock.At(time.Now()) }), o.t.Context()
 		var ids []room.ID
 		for i := range (parallelReads + 1) * ledger.HeadsPerTxn {
 			ids = append(ids, room.ID(fmt.Sprint(i)))
 			_, _ = o.ledger.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(ids[i]), o.head.Encode())}})
-			h.watch(ids[i])
+			h.watch(ids[i]).wanted = true
 		}
-		go h.read(ctx, ids)
+		go h.poll(ctx, false)
 		time.Sleep(1500 * time.Microsecond)
-		if h.known(ids[0]) == nil || h.known(ids[len(ids)-1-ledger.HeadsPerTxn]) == nil || h.known(ids[len(ids)-1]) != nil {
-			o.t.Error("after one round trip, a room of the first requests is unknown or the last is known")
+		if unknown := slices.DeleteFunc(ids, func(id room.ID) bool { return h.known(id) != nil }); len(unknown) != ledger.HeadsPerTxn {
+			o.t.Errorf("after one round trip %d rooms are unknown, and not those of the last request", len(unknown))
 		}
 	})
 }
@@ -535,7 +584,7 @@ func TestARecordingIsNotServedOnceItsDeletionIsAcknowledged(t *testing.T) {
 func TestAClockThatIsSetBackLengthensNoLease(t *testing.T) {
 	withOrigin(t, func(o *origin) {
 		var back atomic.Int64
-		h := newHeads(o, nil, func() clock.Time { return clock.At(time.Now()) - clock.Time(back.Load()) })
+		h := newHeads(o, o, nil, func() clock.Time { return clock.At(time.Now()) - clock.Time(back.Load()) })
 		go h.follow(o.t.Context())
 		if _, err := h.fresh(o.t.Context(), "r"); err != nil {
 			o.t.Fatal(err)

@@ -52,7 +52,7 @@ func (l *layout) addPart(part locatedPart) error {
 	}
 	l.samples = append(l.samples, part.samples)
 	if part.mix == (feed.Ref{}) {
-		l.movie.SkipTo(time.Duration(l.parts) * feed.SegmentDuration / feed.PartsPerSegment)
+		l.movie.SkipTo(time.Duration(l.parts) * feed.PartLength)
 		return nil
 	}
 	return l.movie.Add(part.samples, part.mix.Size)

@@ -25,21 +25,22 @@ type sibling struct {
 func (o *origin) siblings(count int) []sibling {
 	var edges []sibling
 	ports := map[string]*pipeListener{}
-	transport := &http.Transport{MaxIdleConnsPerHost: 1000, DialTLSContext: func(_ context.Context, _, addr string) (net.Conn, error) {
-		ours, theirs := net.Pipe()
-		ports[addr].conns <- theirs
-		return ours, nil
-	}}
-	o.t.Cleanup(transport.CloseIdleConnections)
+	dial := func(_ context.Context, addr, _ string) (net.Conn, error) { return ports[addr].dial() }
 	for i := range count {
-		name, mux := fmt.Sprint("edge-", i), http.NewServeMux()
+		name := fmt.Sprint("edge-", i)
 		o.list(ledger.Node{Name: name, Addr: name + ":1", State: ledger.Up})
-		s := sibling{o.startAs(&owners{self: name, cell: o.cell, client: &http.Client{Transport: transport}}, nil),
+		s := sibling{o.startAs(&owners{self: name, cell: o.cell, dial: dial}, nil),
 			&pipeListener{conns: make(chan net.Conn), done: o.t.Context().Done()}}
-		s.serveOwned(mux)
-		server := &http.Server{Handler: mux}
-		go func() { _ = server.Serve(s.port) }()
-		o.t.Cleanup(func() { _ = server.Close() })
+		go func() {
+			for {
+				conn, err := s.port.Accept()
+				if err != nil {
+					return
+				}
+				context.AfterFunc(o.t.Context(), func() { conn.Close() })
+				go s.lend(conn)
+			}
+		}()
 		edges, ports[name+":1"] = append(edges, s), s.port
 	}
 	chosen := (&owners{cell: o.cell}).of("r")
@@ -200,8 +201,8 @@ func TestAHeadThatIsOvertakenDoesNotUndoTheFeedsEnd(t *testing.T) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		w := h.watch("r")
-		h.learn(w, ended, time.Now())
-		if h.learn(w, older, time.Now().Add(time.Millisecond)); !w.view.Ended || w.view.Next != ended.Next {
+		h.learn(w, &ended, time.Now())
+		if h.learn(w, &older, time.Now().Add(time.Millisecond)); !w.view.Ended || w.view.Next != ended.Next {
 			t.Errorf("the feed has gone back to part %d, and its end is %v", w.view.Next, w.view.Ended)
 		}
 	})

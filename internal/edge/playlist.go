@@ -57,7 +57,7 @@ func livePlaylist(h *feed.Head, rendition int) []byte {
 	if h.Ended {
 		return append(b, endTag...)
 	}
-	b = fmt.Appendf(b, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%d.%d.m4s\"\n", h.Next.Segment(), h.Next.Index())
+	b = append(appendPartURI(append(b, "#EXT-X-PRELOAD-HINT:TYPE=PART,"...), h.Next), '\n')
 	// All renditions share a commit, so they end at the same part.
 	for other, last := 0, h.Next-1; other < len(h.Variants); other++ {
 		uri := folder(other) + liveName
@@ -139,19 +139,30 @@ func appendDate(b []byte, h *feed.Head, part feed.Part) []byte {
 		b = append(b, "#EXT-X-DISCONTINUITY\n"...)
 	}
 	b = append(b, "#EXT-X-PROGRAM-DATE-TIME:"...)
-	return h.CapturedAt(part).UTC().AppendFormat(b, "2006-01-02T15:04:05.000Z\n")
+	at := h.CapturedAt(part).UTC()
+	b, ms := at.AppendFormat(b, time.RFC3339), at.Nanosecond()/1e6 // Only this layout has a fast path. Its last byte is the Z.
+	return append(b[:len(b)-1], '.', '0'+byte(ms/100), '0'+byte(ms/10%10), '0'+byte(ms%10), 'Z', '\n')
 }
 
 func appendPart(b []byte, profile feed.Profile, part feed.Part) []byte {
-	b = fmt.Appendf(b, "#EXT-X-PART:DURATION=%.5f,URI=\"%d.%d.m4s\"", profile.Duration(part).Seconds(), part.Segment(), part.Index())
+	// A part lasts under a second. Formatting that as a float would take most of a playlist's time.
+	fraction := profile.Duration(part).Round(10*time.Microsecond).Microseconds() / 10
+	b = strconv.AppendInt(append(b, "#EXT-X-PART:DURATION=0"...), 100_000+fraction, 10)
+	b[len(b)-len("100000")] = '.'
+	b = appendPartURI(append(b, ','), part)
 	if part.Index() == 0 {
 		b = append(b, ",INDEPENDENT=YES"...)
 	}
 	return append(b, '\n')
 }
 
+func appendPartURI(b []byte, part feed.Part) []byte {
+	b = strconv.AppendUint(append(b, `URI="`...), part.Segment(), 10)
+	return append(strconv.AppendInt(append(b, '.'), int64(part.Index()), 10), `.m4s"`...)
+}
+
 func appendSegment(b []byte, segment uint64) []byte {
-	return fmt.Appendf(b, "#EXTINF:1.000,\n%d.m4s\n", segment)
+	return append(strconv.AppendUint(append(b, "#EXTINF:1.000,\n"...), segment, 10), ".m4s\n"...)
 }
 
 // mediaSequence returns the first segment that a playlist of ours lists.

@@ -89,7 +89,7 @@ func (s *hls) lookUpBans(ctx context.Context, id room.ID) (found banLookup, _ er
 			return found, err
 		}
 	}
-	text, _, err := s.heads.owners.ask(id, bansPath)
+	text, _, err := s.heads.owners.ask(question{kind: askBans, room: id}, ownerPatience)
 	if err != nil {
 		text, err = s.readBans(context.WithoutCancel(ctx), id)
 	}
@@ -97,10 +97,6 @@ func (s *hls) lookUpBans(ctx context.Context, id room.ID) (found banLookup, _ er
 		err = json.Unmarshal(text, &found)
 	}
 	return found, err
-}
-
-func (s *hls) lendBans(r *http.Request, id room.ID) ([]byte, error) {
-	return s.readBans(r.Context(), id)
 }
 
 // serveBans answers another cell's edge.

@@ -8,7 +8,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
-	"kiteline.dev/kiteline/internal/recording/catalog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/bans"
@@ -51,7 +50,7 @@ func TestABanBindsFromAnEdgesFirstRequestAndGuardsTheRecording(t *testing.T) {
 
 func BenchmarkAdmittingAViewer(b *testing.B) {
 	s := &hls{keys: viewerKeys, others: newOtherCells(1<<20, upstreamClients{})}
-	s.heads = newHeads(memory.New(), catalog.New(nil), func() clock.Time { return clock.At(time.Now()) })
+	s.heads = newHeads(memory.New(), memory.New(), nil, func() clock.Time { return clock.At(time.Now()) })
 	s.roomBans = newRoomBans(s)
 	s.bans.Store(&map[string]*bans.List{"": {}})
 	for text := tokenFor("r", time.Hour); b.Loop(); {

@@ -273,7 +273,7 @@ func (u *upstream) download(ctx context.Context, addr string, req upstreamReques
 	lease, _ := time.ParseDuration(resp.Header.Get(leaseHeader)) // Without one, it serves only those who had asked by then.
 	a.status, a.lease = resp.StatusCode, asked.Add(lease)
 	if a.caching == briefly { // We are such a cache.
-		a.lease = asked.Add(min(lease, time.Since(asked)+feed.SegmentDuration/feed.PartsPerSegment))
+		a.lease = asked.Add(min(lease, time.Since(asked)+feed.PartLength))
 	}
 	return a, nil
 }

@@ -17,6 +17,7 @@ type view struct {
 	renditions []renditionView
 	// The replays' URIs are relative, so all renditions share them.
 	replay, keyframeReplay lazyText
+	lent                   lazyText // the head, as other edges get it
 }
 
 // A renditionView is what an edge has done for the viewers of one rendition of a view.
@@ -37,6 +38,8 @@ func (v *view) has(rendition int) bool { return rendition < len(v.renditions) }
 func (v *view) live(rendition int) *text {
 	return v.renditions[rendition].live.get(func() []byte { return livePlaylist(&v.Head, rendition) })
 }
+
+func (v *view) encoded() []byte { return v.lent.get(v.Encode).plain }
 
 // A lazyText is a playlist that is rendered when it is first needed.
 type lazyText struct {

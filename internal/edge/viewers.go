@@ -44,15 +44,19 @@ func (s *hls) isCache(client string) bool {
 	return slices.ContainsFunc(s.caches, func(p netip.Prefix) bool { return p.Contains(addr.Addr().Unmap()) })
 }
 
-// count notes a request that has been served, if it was for the beginning of a segment.
-func (s *hls) count(r request) {
+// viewers returns how many viewers a request stands for.
+func (r *request) viewers() int {
+	if r.fromCache {
+		return 1 + r.hits
+	}
+	return 1
+}
+
+// count notes a request that has been served to some viewers, if it was for the beginning of a segment.
+func (s *hls) count(r *request, viewers int) {
 	f, _ := parseFile(r.file)
 	if f.kind != mediaFile || f.keyframes || f.first.Index() != 0 || !s.isLive(r.room, f.first.Segment()) {
 		return
-	}
-	viewers := 1
-	if r.fromCache {
-		viewers += r.hits
 	}
 	s.tally.Add(r.room, f.first.Segment(), viewers)
 }

@@ -23,7 +23,8 @@ var update = flag.Bool("update", false, "record the declarations as they are now
 // packages are those under internal/ that say what nodes store, or send to each other.
 var packages = []string{
 	"control/federation", "ledger", "ledger/member", "media", "mixer/align", "mixer/leftover", "mixer/publish", "node", "node/tariff",
-	"recording/bucket", "recording/catalog", "recording/feed", "recording/pack", "recording/track", "relay/packetlog", "room",
+	"recording/bucket", "recording/catalog", "recording/commitlog", "recording/feed", "recording/pack", "recording/track",
+	"relay/packetlog", "room",
 	"store", "store/disk", "sys/clock", "wire/heartbeat", "wire/mesh", "wire/presence", "wire/token", "wire/trunk",
 }
 

@@ -113,15 +113,19 @@ func (b brief) network() (*network.Network, error) {
 	return network.Private()
 }
 
-// memoryPerSpeaker is about what the lab and all the nodes take for each.
-const memoryPerSpeaker = 1400 << 10
+// memoryPerSpeaker is about what the lab and all the nodes take for each, and memoryPerStandIn for each in a backbone run.
+const memoryPerSpeaker, memoryPerStandIn = 1400 << 10, 200 << 10
 
 // perform runs the scenario on a network.
 func (b brief) perform(ctx context.Context, net *network.Network) (*report.Report, error) {
 	s := b.Scenario
-	heap.BreakIn(memoryPerSpeaker * load.Speakers(s))
+	each := memoryPerSpeaker
+	if s.Backbone != nil {
+		each = memoryPerStandIn
+	}
+	heap.BreakIn(each * load.Speakers(s))
 	c, err := cluster.Start(ctx, cluster.Config{
-		Scenario: s, Binary: b.Binary, Network: net, Cores: b.Cores, DataDir: b.dataDir(), LogDir: b.logDir(),
+		Scenario: s, Binary: b.Binary, StandIn: b.StandIn, Network: net, Cores: b.Cores, DataDir: b.dataDir(), LogDir: b.logDir(),
 	})
 	if err != nil {
 		return nil, err
@@ -151,7 +155,7 @@ func (b brief) perform(ctx context.Context, net *network.Network) (*report.Repor
 	if err != nil {
 		return nil, err
 	}
-	run.Crashes = c.Crashes()
+	run.Crashes = append(run.Crashes, c.Crashes()...)
 	return judge(tallies, run), nil
 }
 
@@ -167,6 +171,7 @@ func judge(tallies check.Tallies, run record.Run) *report.Report {
 	runs[0].Gauges = run.Gauges
 	outside := Outside{Steal: run.Steal, Invalid: run.Invalid, Crashes: run.Crashes}
 	r := outside.judgeCells(tallies, runs)
+	r.RoomsMoved = run.Moves
 	slices.SortStableFunc(r.Faults, func(a, b report.Fault) int { return cmp.Compare(a.At, b.At) })
 	if cores := run.Scenario.Cores(); cores > 0 {
 		r.RoomsPerCore = new(math.Round(100*r.Rooms/float64(cores)) / 100)
@@ -184,6 +189,13 @@ func (b brief) watch(crew *crew, c *cluster.Cluster) (record.Run, error) {
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		crew.clock.Reach(crew.ctx, 0)
+		if b.Scenario.Backbone != nil {
+			before := c.CountLeaders(crew.ctx)
+			defer func() {
+				crew.clock.Reach(crew.ctx, crew.clock.Duration)
+				run.Crashes = c.SpareElections(crew.ctx, before, run.Faults)
+			}()
+		}
 		err := c.Snapshot()
 		if err == nil {
 			run.Faults, err = c.Play(crew.ctx, crew.clock, b.Scenario.Faults)
@@ -194,6 +206,7 @@ func (b brief) watch(crew *crew, c *cluster.Cluster) (record.Run, error) {
 	})
 	watching.Go(func() { run.Usage = meter(crew, c.Usage) })
 	watching.Go(func() { run.Steal = meterSteal(crew.ctx, crew.clock, c.CoreSets(), proc.ReadSteal) })
+	watching.Go(func() { run.Moves = c.CountMoves(crew.ctx, crew.clock) })
 	var lagged error
 	watching.Go(func() { run.Crossed, lagged = c.MeterBorders(crew.ctx, crew.clock) })
 	if b.Scenario.Flat {

@@ -15,6 +15,7 @@ import (
 	"kiteline.dev/kiteline/internal/lab/load"
 	"kiteline.dev/kiteline/internal/lab/proc"
 	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/sys/machine"
 )
 
 // A crew is the workers of one machine, as their parent sees them.
@@ -39,9 +40,18 @@ const (
 	maxFiles = 20_000
 	// headStart is how long workers have to get ready before the ramp begins.
 	headStart = 500 * time.Millisecond
-	// thrift halves a worker's collections, each of which makes its speakers late, for half as much memory again.
-	thrift = "GOGC=200"
+	// plentyOfMemory, in bytes, is about four times what a full worker takes when it collects seldom.
+	plentyOfMemory = 16 << 30
 )
+
+// collections returns the workers' GOGC. Each collection makes a worker's speakers late for up to 100 ms. At GOGC=200 a
+// full worker has one about every 13 s, which is nearly the 1% of lateness that makes a run invalid.
+func collections(workers int, memory int64) string {
+	if workers > 1 && memory >= int64(workers)*plentyOfMemory {
+		return "GOGC=400"
+	}
+	return "GOGC=200"
+}
 
 // crewSize returns how many workers a job needs.
 func crewSize(job load.Job) int {
@@ -61,7 +71,7 @@ func hire(ctx context.Context, a assignment, shards []*line) (*crew, error) {
 	// The clients stand for machines of their own, which no burst of the servers would delay. So on a shared
 	// core the workers take the same priority as a relay takes.
 	for range count {
-		worker, err := startChild(workerPart, nil, proc.FavourThread, threads, thrift)
+		worker, err := startChild(workerPart, nil, proc.FavourThread, threads, collections(count, machine.Memory()))
 		if err != nil {
 			c.dismiss()
 			return nil, err

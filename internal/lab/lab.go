@@ -28,6 +28,7 @@ import (
 type Options struct {
 	Scenario *scenario.Scenario
 	Binary   string // kiteline
+	StandIn  string // kitestandin, which a backbone run needs too
 	Dir      string // in which to make the run's directory; by default the system's for temporary files
 	Logs     string // where to put the nodes' logs and metrics; by default they are kept only if the run fails
 	Raw      string // where to put the whole record, which by default is dropped as it is judged

@@ -27,6 +27,8 @@ type Shard struct {
 	Hub   string        // where the shards meet to share large audiences; without one, each stays on its room's shard
 	Dir   string        // for the record
 
+	// ExtraReadBack is added to the time that the read-back may take.
+	ExtraReadBack time.Duration
 	// BeforeReadBack, if set, is called after the pause, and returns once every node has been restarted.
 	BeforeReadBack func()
 	// OnRampLag, if set, is called if the lab lags in the ramp as it must not in the judged time.
@@ -86,7 +88,7 @@ func (s Shard) Drive(ctx context.Context) error {
 	if s.BeforeReadBack != nil {
 		s.BeforeReadBack()
 	}
-	tallies, err := crew.readBack(readBackLimit + s.Scenario.Ramp + s.Scenario.Duration)
+	tallies, err := crew.readBack(readBackLimit + s.Scenario.Ramp + s.Scenario.Duration + s.ExtraReadBack)
 	if err != nil {
 		return err
 	}
@@ -118,7 +120,7 @@ func (s Shard) watchRamp(crew *crew) {
 func plannedFaults(s *scenario.Scenario) (faults []record.Fault) {
 	picked := map[scenario.Role]int{}
 	names := func(selectors scenario.Selectors) (nodes []string) {
-		for _, sel := range selectors {
+		for _, sel := range s.ExpandZones(selectors) {
 			switch {
 			case sel.Clients():
 				nodes = append(nodes, string(sel.Role))
@@ -134,6 +136,9 @@ func plannedFaults(s *scenario.Scenario) (faults []record.Fault) {
 	for _, f := range s.Faults {
 		planned := record.Fault{
 			At: f.At, Undone: record.Never, Do: f.Do, Delay: f.Delay(), Share: f.Share, Nodes: names(f.Node), From: names(f.From),
+		}
+		if len(f.Node) == 1 && f.Node.NamesZone() && s.SurvivesAZone() {
+			planned.Zone = f.Node[0].String()
 		}
 		if f.For != nil {
 			planned.Undone = f.At + *f.For

@@ -38,9 +38,10 @@ type OutsideFault struct {
 	Undone time.Time       `json:"undone,omitzero"`
 	Do     scenario.Action `json:"do"`
 	Delay  time.Duration   `json:"delay_ns,omitempty"` // see record.Fault
-	Share  float64         `json:"share,omitempty"`    // of a starve
+	Share  float64         `json:"share,omitempty"`    // of a starve or a steal
 	Nodes  []string        `json:"nodes"`
 	Leader string          `json:"leader,omitempty"`
+	Zone   string          `json:"zone,omitempty"` // if Nodes are one whole zone of three or more
 	From   []string        `json:"from,omitempty"`
 	Filled time.Time       `json:"filled,omitzero"` // see record.Fault
 }
@@ -90,7 +91,10 @@ func Check(dirs []string, outside Outside) (*report.Report, error) {
 	r := outside.judgeCells(tallies, runs)
 	attribute(r, homes)
 	if !r.Valid {
-		r.Undisturbed = outside.undisturbed(tallies, runs, clients)
+		r.Undisturbed = outside.undisturbed(tallies, runs, clients, anySteal)
+	}
+	if !r.OK && len(outside.Steal) > 0 {
+		r.Unstarved = outside.undisturbed(tallies, runs, clients, starvation)
 	}
 	return r, nil
 }
@@ -115,6 +119,7 @@ func (o *Outside) judgeCells(tallies check.Tallies, runs []record.Run) *report.R
 func (f OutsideFault) since(zero time.Time) record.Fault {
 	applied := record.Fault{
 		At: f.At.Sub(zero), Undone: record.Never, Do: f.Do, Delay: f.Delay, Share: f.Share, Nodes: f.Nodes, Leader: f.Leader, From: f.From,
+		Zone: f.Zone,
 	}
 	if !f.Undone.IsZero() {
 		applied.Undone = f.Undone.Sub(zero)
@@ -160,7 +165,8 @@ func (o *Outside) sumUpCell(index int, r *report.Report) report.Cell {
 			if n.Cell != index {
 				continue
 			}
-			cores[n.Role], cell.StealMax = cores[n.Role]+n.Cores, max(cell.StealMax, m.Steal.Max)
+			role := string(scenario.Role(n.Role).Command())
+			cores[role], cell.StealMax = cores[role]+n.Cores, max(cell.StealMax, m.Steal.Max)
 			if n.Apply != nil {
 				cell.ApplyMax = max(cell.ApplyMax, n.Apply.Max)
 			}

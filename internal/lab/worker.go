@@ -15,6 +15,7 @@ import (
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/viewer"
 	"kiteline.dev/kiteline/internal/sys/heap"
+	"kiteline.dev/kiteline/internal/sys/machine"
 )
 
 // An assignment is the first thing that a worker is told.
@@ -40,9 +41,13 @@ type word struct {
 	Tally    []byte         `json:",omitempty"`
 }
 
+// touchLead, in bytes, is about two seconds of a full worker's growth in the ramp.
+const touchLead = 256 << 20
+
 // work is a worker's part.
 func work(ctx context.Context, parent *line) error {
 	heap.UseHugePages()
+	go heap.TouchJustAhead(ctx, touchLead, machine.Memory()/2, time.Second/4)
 	var a assignment
 	if err := parent.receive(&a); err != nil {
 		return err

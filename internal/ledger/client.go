@@ -38,6 +38,7 @@ type Client struct {
 	stop   context.CancelFunc
 	tls    *tls.Config
 	probes sync.WaitGroup
+	hints  hints
 }
 
 // Config says where a ledger is.

@@ -24,6 +24,8 @@ const HeadsPerTxn = 100
 type Head struct {
 	feed.Head
 	Rev int64
+	// Tenure, unless zero, says that a log continues the feed. The head is then only a checkpoint: see package commitlog.
+	Tenure Tenure
 	// Deleted says that the recording has been. The head has ended, and is otherwise empty.
 	Deleted bool
 	// Damaged says that the head cannot be decoded. It is otherwise empty, and must not be written.
@@ -42,11 +44,12 @@ func decodeHead(e Entry) (Head, error) {
 	if len(e.Value) == 0 {
 		return Head{Head: feed.Head{Ended: true}, Rev: e.Rev, Deleted: true}, nil
 	}
-	h, err := feed.DecodeHead(e.Value)
+	tenure, encoded := cutTenure(e.Value)
+	h, err := feed.DecodeHead(encoded)
 	if err != nil {
 		return Head{}, fmt.Errorf("decode ledger key %s: %w", e.Key, err)
 	}
-	return Head{Head: h, Rev: e.Rev}, nil
+	return Head{Head: h, Rev: e.Rev, Tenure: tenure}, nil
 }
 
 var damageReports = rate.Sometimes{Interval: retry.LogInterval}
@@ -87,50 +90,66 @@ type Bid struct {
 	Epoch uint64
 }
 
+// Claimed is the ledger's answer to a [Bid].
+type Claimed struct {
+	Head
+	// RevocationRev is the revision at which a speaker had last gone off the air, when the head was read. Any later revocation
+	// follows all of the head's parts. It is [AnySeats] if that is not known.
+	RevocationRev int64
+}
+
+var errLogsInUse = errors.New("the cell's mixers commit to logs now, so only a log may claim a room")
+
 // Claim raises the heads of up to [HeadsPerTxn] rooms to the bids' epochs, so
 // that no earlier mixer can commit again, and returns them. A bid has won if its
 // head has its epoch and has not ended. Claim never makes a head, so a deleted
 // recording stays deleted. It also makes writer known to the stores, and may be
 // called again after an error.
-func Claim(ctx context.Context, kv KV, writer uint64, bids []Bid) ([]Head, error) {
+func Claim(ctx context.Context, kv KV, writer uint64, bids []Bid) ([]Claimed, error) {
 	ids := make([]room.ID, len(bids))
 	for i, bid := range bids {
 		ids[i] = bid.Room
 	}
-	heads, err := Heads(ctx, kv, ids)
+	found, err := Heads(ctx, kv, ids)
 	if err != nil {
 		return nil, err
 	}
+	heads := each(found, func(h Head) Claimed { return Claimed{h, AnySeats} })
 	for {
 		var open []int
 		var ops []Op
 		for i, bid := range bids {
-			if h := heads[i]; h.Rev != 0 && h.Epoch < bid.Epoch && !h.Ended && !h.Damaged {
-				open, ops = append(open, i), append(ops, claim(bid, h))
+			if h := heads[i]; h.Tenure != (Tenure{}) {
+				return nil, errLogsInUse
+			} else if h.Rev != 0 && h.Epoch < bid.Epoch && !h.Ended && !h.Damaged {
+				open, ops = append(open, i), append(ops, claim(bid, h.Head))
 			}
 		}
 		if len(open) == 0 {
 			return heads, nil
 		}
-		res, err := kv.Do(ctx, Txn{Then: append(ops, enrol(writer))})
+		res, err := kv.Do(ctx, Txn{If: []Compare{Absent(logsInUseKey)}, Then: append(ops, enrol(writer))})
+		if err == nil && !res.OK {
+			err = errLogsInUse
+		}
 		if err != nil {
 			return nil, fmt.Errorf("claim %d rooms: %w", len(open), err)
 		}
 		for k, i := range open {
 			steps := res.Ops[k].Ops
-			heads[i] = headOf(steps[len(steps)-1].Entry())
+			heads[i] = Claimed{headOf(steps[len(steps)-1].Entry()), steps[0].Entry().Rev}
 		}
 	}
 }
 
-// claim raises a head if it is still as seen, and reads it either way.
+// claim raises a head if it is still as seen, and reads the last revocation and the head either way.
 func claim(bid Bid, seen Head) Op {
 	key := HeadKey(bid.Room)
 	seen.Epoch = bid.Epoch
 	return Nest(Txn{
 		If:   []Compare{Unchanged(key, seen.Rev)},
-		Then: []Op{Put(key, seen.Encode()), Get(key)},
-		Else: []Op{Get(key)},
+		Then: []Op{Get(RevocationKey(bid.Room)), Put(key, seen.Encode()), Get(key)},
+		Else: []Op{Get(RevocationKey(bid.Room)), Get(key)},
 	})
 }
 

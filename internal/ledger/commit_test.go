@@ -15,7 +15,7 @@ func TestADamagedHeadIsLeftAloneAndHoldsUpNoOtherRoom(t *testing.T) {
 	if must(t, err); !heads[0].Damaged || heads[0].Rev != rev || heads[1].Epoch != 1 {
 		t.Errorf("the claim gives %+v", heads)
 	}
-	ended := heads[1].Head
+	ended := heads[1].Head.Head
 	ended.Ended = true
 	verdicts, err := ledger.Commit(t.Context(), kv, feed.PackID{Writer: 1, Seq: 1}, []ledger.Advance{
 		{Room: "bad", From: rev - 1, Head: ended}, {Room: "good", From: heads[1].Rev, Head: ended},

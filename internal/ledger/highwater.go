@@ -23,6 +23,8 @@ const (
 	timelineKey = "timeline"
 	// endsPrefix has, for each timeline that has ended, the revision of its last high-water mark.
 	endsPrefix = "timeline-ends/"
+	// coldStartKey has no value. It is written as a timeline starts, so that mirrors learn of that. See [Mirror.ColdStart].
+	coldStartKey = StatePrefix + "cold-start"
 )
 
 // A HighWaterMark is an acknowledged write of a node. The zero HighWaterMark is held by every ledger.
@@ -58,6 +60,9 @@ func (m HighWaterMark) held() Compare { return Compare{Key: m.Key, Is: Greater, 
 
 func startTimeline() Op { return Put(timelineKey, []byte(rand.Text())) }
 
+// NoteColdStart is the step that tells the planners that the ledger may have lost some placements.
+func NoteColdStart() Op { return Put(coldStartKey, nil) }
+
 // nextTimeline returns the steps that end the timeline of a ledger and start another. The ledger must stay unverified
 // until they have run, so that no high-water mark is written meanwhile.
 func nextTimeline(ctx context.Context, kv KV) ([]Op, error) {
@@ -75,7 +80,7 @@ func nextTimeline(ctx context.Context, kv KV) ([]Op, error) {
 		last = max(last, mark.Rev)
 	}
 	if last == 0 {
-		return []Op{startTimeline()}, nil
+		return []Op{startTimeline(), NoteColdStart()}, nil
 	}
-	return []Op{deleteAll(marks), Put(end, strconv.AppendInt(nil, last, 10)), startTimeline()}, nil
+	return []Op{deleteAll(marks), Put(end, strconv.AppendInt(nil, last, 10)), startTimeline(), NoteColdStart()}, nil
 }

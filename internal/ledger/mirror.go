@@ -33,15 +33,16 @@ type Room struct {
 // A Mirror is safe for concurrent use. What it returns shares memory with it,
 // and must not be changed.
 type Mirror struct {
-	mu       sync.RWMutex
-	rev      int64
-	changed  atomic.Int64  // See LastChange.
-	advanced chan struct{} // Closed and replaced whenever rev grows.
-	nodes    map[string]Node
-	rooms    map[room.ID]Room
-	ahead    map[room.ID]Room         // the seats that are later than rev
-	copied   map[room.ID]room.Details // those that the update in progress has changed
-	subs     map[*Subscription]struct{}
+	mu        sync.RWMutex
+	rev       int64
+	changed   atomic.Int64 // See LastChange.
+	coldStart atomic.Int64
+	advanced  chan struct{} // Closed and replaced whenever rev grows.
+	nodes     map[string]Node
+	rooms     map[room.ID]Room
+	ahead     map[room.ID]Room         // the seats that are later than rev
+	copied    map[room.ID]room.Details // those that the update in progress has changed
+	subs      map[*Subscription]struct{}
 }
 
 // NewMirror returns an empty mirror at revision 0.
@@ -79,6 +80,9 @@ func (m *Mirror) Rev() int64 {
 // LastChange returns the revision of the latest write that the mirror shows. Every mirror reaches
 // that, whereas Rev after a snapshot may be that of a write to some other key. It never waits.
 func (m *Mirror) LastChange() int64 { return m.changed.Load() }
+
+// ColdStart returns the revision at which the ledger was last verified, or 0, if the mirror follows all of the state.
+func (m *Mirror) ColdStart() int64 { return m.coldStart.Load() }
 
 // WaitFor waits until the mirror has reached rev, which must be the revision of a
 // write to what it follows. Waiting for revision 1 is waiting for the first snapshot.
@@ -123,13 +127,18 @@ func (m *Mirror) Node(name string) (Node, bool) {
 func (m *Mirror) Nodes(roles ...Role) []Node {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	var nodes []Node
-	for _, n := range m.nodes {
+	// Each read of a part asks for the stores, and a Node is large. So only the names are sorted.
+	names := make([]string, 0, 16)
+	for name, n := range m.nodes {
 		if len(roles) == 0 || slices.Contains(roles, n.Role) {
-			nodes = append(nodes, n)
+			names = append(names, name)
 		}
 	}
-	slices.SortFunc(nodes, func(a, b Node) int { return strings.Compare(a.Name, b.Name) })
+	slices.Sort(names)
+	nodes := slices.Grow([]Node(nil), len(names))
+	for _, name := range names {
+		nodes = append(nodes, m.nodes[name])
+	}
 	return nodes
 }
 
@@ -166,6 +175,7 @@ func (m *Mirror) Apply(u Update) {
 		}
 		clear(m.nodes)
 		clear(m.rooms)
+		m.coldStart.Store(0)
 	}
 	for _, e := range u.Events {
 		m.changed.Store(max(m.changed.Load(), e.Rev))
@@ -231,6 +241,8 @@ func (m *Mirror) set(e Entry) (err error) {
 		m.setRoom(room.ID(id), r)
 	} else if name, ok := strings.CutPrefix(e.Key, detailsPrefix); ok {
 		err = m.setDetail(name, e)
+	} else if e.Key == coldStartKey {
+		m.coldStart.Store(e.Rev)
 	}
 	return err
 }

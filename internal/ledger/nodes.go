@@ -39,6 +39,8 @@ type Node struct {
 	Name string `json:"name"`
 	Role Role   `json:"role"`
 	Zone string `json:"zone"`
+	// ZoneRun is the run with which a store joined its zone.
+	ZoneRun uint64 `json:"zone_run,omitempty"`
 	// Site is where the node is. Unlike Zone, it says nothing of which nodes fail together.
 	Site string `json:"site,omitempty"`
 	// Far says that a relay's site is in another region than the cell.
@@ -51,6 +53,8 @@ type Node struct {
 	Disk string `json:"disk,omitempty"`
 	// URL is where a control node serves the API, or an edge the feeds.
 	URL string `json:"url,omitempty"`
+	// API says that a control node is not a member of the embedded ledger, and only serves clients.
+	API bool `json:"api,omitempty"`
 	// RTMP is where an edge takes encoders, if it does.
 	RTMP string `json:"rtmp,omitempty"`
 	// Webhook says that a control node has one, which whoever deletes a recording must know.
@@ -187,6 +191,9 @@ func Register(ctx context.Context, kv KV, n Node, guards ...func(earlier Node) e
 	n.Run, n.State = uint64(res.Rev), Up
 	if n.FirstRun = earlier.FirstRun; newFolder {
 		n.FirstRun = n.Run
+	}
+	if n.ZoneRun = earlier.ZoneRun; n.Role == Store && n.Zone != earlier.Zone {
+		n.ZoneRun = n.Run
 	}
 	n.inheritDrains(earlier)
 	// The compare keeps a try that timed out from landing after a later one.

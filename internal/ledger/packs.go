@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"kiteline.dev/kiteline/internal/recording/feed"
 )
@@ -38,7 +39,11 @@ func packKey(prefix string, id feed.PackID) string {
 }
 
 func parsePackKey(prefix, key string) (id feed.PackID, err error) {
-	if _, err := fmt.Sscanf(key, prefix+"%x/%x", &id.Writer, &id.Seq); err != nil {
+	writer, seq, _ := strings.Cut(strings.TrimPrefix(key, prefix), "/")
+	if id.Writer, err = strconv.ParseUint(writer, 16, 64); err == nil {
+		id.Seq, err = strconv.ParseUint(seq, 16, 64)
+	}
+	if err != nil {
 		return id, fmt.Errorf("decode ledger key %s: %w", key, err)
 	}
 	return id, nil

@@ -16,7 +16,7 @@ import (
 // roomPrefixes cover every key that belongs to a room. A rebuilt ledger has none of them.
 var roomPrefixes = []string{
 	SeatsPrefix, PlacePrefix, HeadsPrefix, RevocationsPrefix, RestreamsPrefix, annexPrefix, answersPrefix, refusalsPrefix, toldKey(""),
-	detailsPrefix,
+	detailsPrefix, logsPrefix,
 }
 
 // unrecoveredPrefix has an empty key for each store that holds more than the ledger was rebuilt from.

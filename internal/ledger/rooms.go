@@ -94,6 +94,23 @@ func ReadRoom(ctx context.Context, kv KV, id room.ID) (f File, _ error) {
 	return files[0], nil
 }
 
+// SeatsRevs returns the revision of some rooms' seats. It leaves out any room that has none, or that it cannot read.
+func SeatsRevs(ctx context.Context, kv KV, ids []room.ID) map[room.ID]int64 {
+	revs := map[room.ID]int64{}
+	for ids := range slices.Chunk(ids, RoomsPerTxn) {
+		res, err := kv.Do(ctx, Txn{Then: each(ids, func(id room.ID) Op { return Get(SeatsKey(id)) })})
+		if err != nil {
+			break
+		}
+		for i, id := range ids {
+			if rev := res.Ops[i].Entry().Rev; rev != 0 {
+				revs[id] = rev
+			}
+		}
+	}
+	return revs
+}
+
 func decodeRoom(id room.ID, found []Result) (Room, error) {
 	r := Room{ID: id}
 	var errs [2]error
@@ -303,6 +320,13 @@ func (a *Amendment) txn() Txn {
 // Place is the transaction that replaces the placement written at revision from.
 func Place(id room.ID, from int64, p room.Placement) Txn {
 	return Txn{If: []Compare{Unchanged(PlaceKey(id), from)}, Then: []Op{PutJSON(PlaceKey(id), p)}}
+}
+
+// Reassign is [Place] for a placement that may name new nodes. It fails if the ledger has had a cold start that p does not allow for.
+func Reassign(id room.ID, from int64, p room.Placement) Txn {
+	t := Place(id, from, p)
+	t.If = append(t.If, Unchanged(coldStartKey, p.ColdStart))
+	return t
 }
 
 // Vacate is the transaction that replaces a room's seats after a timeout has freed

@@ -63,6 +63,10 @@ type Superblock struct {
 	Roster  Roster  `json:"roster,omitempty"`
 	// Peer is, in a store's superblock, another store of the cell.
 	Peer StorePeer `json:"peer,omitzero"`
+	// Audited is the zoning under which a store has found, or copied, every pack that belongs on it. See [format.ZoneQuorums].
+	Audited Zoning `json:"audited,omitempty"`
+	// Zone is from the node's flags. It is only in the copy that a node gives to its peers.
+	Zone string `json:"zone,omitempty"`
 }
 
 // Rev returns the latest revision that a ledger must have to match the superblock.

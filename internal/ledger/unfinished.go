@@ -25,7 +25,7 @@ type Finisher func(ctx context.Context, kv KV, stores []string) error
 
 // ErrUncopied is a [Finisher]'s error for a pack that can get no second copy.
 var ErrUncopied = &Unverified{Why: "the ledger has started from its disks, " +
-	"and waits for space: parts that may have been announced are on one store, " +
+	"and waits for space: parts that may have been announced are on one store, or in one zone, " +
 	"and no other takes a copy; free some space on the full stores, start those that are down, or add one"}
 
 // A StoreFailure says that the store at an address did not answer.

@@ -98,6 +98,8 @@ type approval struct {
 	Addr    string `json:"addr,omitempty"`
 	// Witness says that the node has obeyed this recovery generation before. A new disk has seen nothing, and proves nothing.
 	Witness bool `json:"witness,omitempty"`
+	// Audited is the store's [Superblock.Audited].
+	Audited Zoning `json:"audited,omitempty"`
 }
 
 type objection struct {
@@ -161,34 +163,27 @@ func (h review) standing() (counted, others []string) {
 	return counted, others
 }
 
-// silentStores returns the stores that must still be heard: none if all have answered, or if so
-// many are witnesses that one of them has each pack and each change.
+// silentStores returns the stores that must still be heard: none if all have answered, or if so many are witnesses that one of
+// them has each pack and each change. All stores but one are enough for that. So are all outside one zone, once they have been audited.
 func (h review) silentStores(storage string) (silent []string) {
-	others := 0 // than the witnesses
-	for _, n := range h.nodes {
-		v, spoke := h.approvals[n.Name]
-		switch {
-		case n.Role != Store:
+	stores := slices.DeleteFunc(slices.Clone(h.nodes), func(n Node) bool { return n.Role != Store })
+	zoning, witnesses := ZoningOf(stores), 0
+	var audited []string
+	for _, n := range stores {
+		switch v, spoke := h.approvals[n.Name]; {
 		case !spoke || v.Storage != storage:
 			silent = append(silent, n.Name)
+		case v.Witness && v.Audited == zoning:
+			audited = append(audited, n.Name)
 			fallthrough
-		case !v.Witness:
-			others++
+		case v.Witness:
+			witnesses++
 		}
 	}
-	if others < min(WitnessQuorum, h.stores()) {
+	if len(stores)-witnesses < QuorumOf(stores).Stores || zoning.CoveredBy(audited) {
 		return nil
 	}
 	return silent
-}
-
-func (h review) stores() (count int) {
-	for _, n := range h.nodes {
-		if n.Role == Store {
-			count++
-		}
-	}
-	return count
 }
 
 // complete reports whether no store is left that might object. A ledger that has never had a room cannot know.
@@ -246,9 +241,8 @@ func (w *witness) testify(ctx context.Context, kv KV, superblock Superblock) (in
 
 func (w *witness) approve(ctx context.Context, kv KV, found inspection, superblock Superblock) error {
 	key := approvalsPrefix + w.name
-	v := approval{
-		superblock.Storage, w.addr, superblock.HighWaterMark.Key != "" && superblock.RecoveryGeneration == found.identity.RecoveryGeneration,
-	}
+	v := approval{Storage: superblock.Storage, Addr: w.addr, Audited: superblock.Audited}
+	v.Witness = superblock.HighWaterMark.Key != "" && superblock.RecoveryGeneration == found.identity.RecoveryGeneration
 	e, err := read(ctx, kv, key)
 	if earlier, _ := Decode[approval](e); err != nil || e.Rev != 0 && (earlier.Witness || !v.Witness) { // It may be back on its own disk.
 		return err

@@ -34,8 +34,10 @@ func (c Codec) Kind() Kind {
 
 // rate returns the RTP clock's ticks in a second.
 func (c Codec) rate() int64 {
-	return [Codecs]int64{PCMU: 8000, Opus: 48000, H264: VideoClockRate, VP8: VideoClockRate}[c]
+	return rates[c]
 }
+
+var rates = [Codecs]int64{PCMU: 8000, Opus: 48000, H264: VideoClockRate, VP8: VideoClockRate}
 
 // Time returns the moment that is so many ticks of the codec's RTP clock after time's zero.
 func (c Codec) Time(ticks int64) clock.Time {

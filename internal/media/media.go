@@ -162,6 +162,8 @@ type Composition struct {
 	Spans []Span
 	// Unheard is set by an Encoder that could not encode the spans. The mixer reads and clears it between two parts.
 	Unheard bool
+	// Overdraft is that of the part before, if another Encoder made that part. An Encoder of a ladder replaces it with this part's.
+	Overdraft feed.Overdraft
 	// Scene may be nil, for a grid of the seats that have video.
 	Scene *Scene
 	// Messages are in the order of their frames.

@@ -77,6 +77,11 @@ func TestVideoThatARelayTookBeforeTheCutoffOfItsMuteIsSaved(t *testing.T) {
 	s.stage(room.MuteVideo, 2*time.Second)
 	s.refuse()
 	s.run(2 * time.Second)
+	s.delay = func(*trunk.Packet, time.Duration) time.Duration { return -1 }
+	s.run(time.Second)
+	if q, ok := s.room.tracks.Question(); ok { // Only the ledger can say that the mute goes on.
+		s.room.tracks.Answer(q, s.seats.Version, room.AirLog{})
+	}
 	s.wantAllKept(func(p logged) bool { return p.Video && p.arrived > muted })
 }
 

@@ -1,11 +1,13 @@
 package mixer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"kiteline.dev/kiteline/internal/mixer/cut"
 	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // fallBehind makes the present the time of the next part, and lets a minute pass.
@@ -70,6 +72,34 @@ func TestAFeedThatIsFarBehindWaitsForRelaysThatMayHaveTheOnlyArchive(t *testing.
 			if waited := time.Since(began); waited > test.want+time.Second || waited < test.want-time.Second {
 				t.Errorf("for %s it waited %v, want %v", name, waited, test.want)
 			}
+		})
+	}
+}
+
+func TestAFeedThatIsFarBehindAsksForTheStandbysCopyOnlyIfThePrimaryMayLackSome(t *testing.T) {
+	for name, test := range map[string]struct {
+		fault func(*farEnd)
+		asks  bool
+	}{
+		"has all":                {func(*farEnd) {}, false},
+		"has dropped some":       {func(f *farEnd) { f.lost = f.oldest.Add(time.Second) }, true},
+		"does not know the room": {func(f *farEnd) { f.unknown = true }, true},
+		"falls silent":           {func(f *farEnd) { f.cut = true }, true},
+	} {
+		withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
+			since := r.fallBehind()
+			for _, end := range ends {
+				end.set(func(f *farEnd) { f.oldest = since })
+			}
+			wait()
+			ends[0].set(test.fault)
+			wait()
+			wait()
+			ends[1].set(func(f *farEnd) {
+				if asked := slices.Contains(f.scopes, trunk.Copies); asked != test.asks {
+					t.Errorf("if the primary %s, the standby is asked for its copy: %v", name, asked)
+				}
+			})
 		})
 	}
 }

@@ -13,25 +13,23 @@ import (
 // roomsPerCutter keeps a round from waking every core for a room or two each.
 const roomsPerCutter = 8
 
-// Rooms that are catching up get at least one of every catchUpShare parts that are cut, however late the others are.
-const catchUpShare = 4
-
 // An order asks for a room's next part, for which the relays have delivered up to due.
 type order struct {
 	assignment *assignment
 	due        clock.Time
-	real       bool
 	// adrift allows the room to skip time, as the relays have said what they have of it.
-	adrift     bool
-	outage     bool // the ledger is out of reach
-	lender     lender
-	catchingUp bool // see Urgency
+	adrift bool
+	outage bool    // the ledger is out of reach
+	lender *lender // only for a real room
+	// deadline is for the part's pack, and rank for the cutters.
+	deadline, rank clock.Time
 }
 
 // A receipt says that an order is done with.
 type receipt struct {
 	assignment *assignment
 	cut        bool // unless the room had changed meanwhile
+	due        clock.Time
 	lag        time.Duration
 	report     align.Report
 	problems   []problem.Problem
@@ -47,8 +45,6 @@ type cutters struct {
 	mu      sync.Mutex
 	orders  []order
 	next    int
-	behind  int // no order before this is for a room that is catching up
-	passed  int // how many orders have been taken since the last for such a room
 	running int
 }
 
@@ -56,7 +52,7 @@ type cutters struct {
 func (c *cutters) assign(orders []order) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.orders, c.next, c.behind = append(c.orders[:0], orders...), 0, 0
+	c.orders, c.next = append(c.orders[:0], orders...), 0
 	wanted := c.running + (len(orders)+roomsPerCutter-1)/roomsPerCutter
 	for ; c.running < min(wanted, runtime.GOMAXPROCS(0)); c.running++ {
 		go c.work()
@@ -75,28 +71,13 @@ func (c *cutters) work() {
 func (c *cutters) take() (order, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for ; c.passed >= catchUpShare-1 && c.behind < len(c.orders); c.behind++ {
-		if o := c.orders[c.behind]; o.catchingUp && c.begin(c.behind) {
-			return o, true
-		}
-	}
-	for ; c.next < len(c.orders); c.next++ {
-		if o := c.orders[c.next]; c.begin(c.next) {
+	for c.next < len(c.orders) {
+		o := c.orders[c.next]
+		c.orders[c.next] = order{}
+		if c.next++; o.assignment.cutting.CompareAndSwap(false, true) {
 			return o, true
 		}
 	}
 	c.running--
 	return order{}, false
-}
-
-// begin uses up the order at an index, and reports whether it is to be carried out.
-func (c *cutters) begin(i int) bool {
-	o := c.orders[i]
-	if c.orders[i] = (order{}); o.assignment == nil || !o.assignment.cutting.CompareAndSwap(false, true) {
-		return false
-	}
-	if c.passed++; o.catchingUp {
-		c.passed = 0
-	}
-	return true
 }

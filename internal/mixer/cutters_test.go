@@ -36,16 +36,3 @@ func TestACutterThatIsHeldUpHoldsUpOnlyItsRoom(t *testing.T) {
 		expect("stuck")
 	})
 }
-
-func TestRoomsThatCatchUpGetAShareOfAMixerThatIsLate(t *testing.T) {
-	c, cut := cutters{running: runtime.GOMAXPROCS(0)}, 0 // The test is the only cutter, and manages one part in a round.
-	for range 10 * catchUpShare {
-		c.assign([]order{{assignment: new(assignment)}, {assignment: new(assignment)}, {assignment: new(assignment), catchingUp: true}})
-		if o, _ := c.take(); o.catchingUp {
-			cut++
-		}
-	}
-	if cut != 10 {
-		t.Errorf("they got %d parts of %d, want 10", cut, 10*catchUpShare)
-	}
-}

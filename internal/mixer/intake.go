@@ -12,6 +12,7 @@ import (
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/prefetch"
 	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
@@ -22,6 +23,8 @@ type intake struct {
 	// deliver takes a run of packets, and the watermark that their source had before them. It is called with lock held.
 	deliver func(trunk.Run, clock.Time)
 	lock    *roomLock
+	// touches is the memory that deliver uses.
+	touches []prefetch.Opaque
 
 	sources []source
 	readers []*reader
@@ -102,10 +105,15 @@ func (in *intake) readerAt(at *relay, since clock.Time) *reader {
 func (in *intake) subscribe(r *reader, scope trunk.Scope, since clock.Time) *subscription {
 	request := trunk.Request{Room: in.room, Epoch: in.epoch, Scope: scope, Since: since, Wants: in.wants, Offsets: in.offsets}
 	sub := r.trunk.Mix(request, func(run trunk.Run, watermark clock.Time) {
-		r.relay.busy.Store(true)
+		if !r.relay.busy.Load() { // A store would wait for the copy of the last run to reach the cache.
+			r.relay.busy.Store(true)
+		}
 		run.Slack = run.Slack.Plus(time.Duration(r.relay.ahead.Load()))
-		if scope == trunk.Local {
-			r.speakerAt.Store(int64(r.trunk.Heard()))
+		if heard := int64(r.trunk.Heard()); scope == trunk.Local && r.speakerAt.Load() != heard {
+			r.speakerAt.Store(heard)
+		}
+		if feed.IsLoss(run.Source) {
+			r.dropped.Store(true)
 		}
 		if run.Encoder {
 			r.encoderAt.Store(int64(r.trunk.Heard()))
@@ -117,7 +125,7 @@ func (in *intake) subscribe(r *reader, scope trunk.Scope, since clock.Time) *sub
 		} else {
 			in.receiveLater(r, run, watermark)
 		}
-	})
+	}, append(slices.Clip(in.touches), prefetch.Behind(r), prefetch.Behind(&in.deliver), prefetch.Behind(in.lock))...)
 	if in.progress.since != 0 {
 		sub.Progress(in.progress.since, in.progress.safe, in.offsets)
 	}
@@ -220,11 +228,10 @@ func (s *source) observe(now clock.Time, part cut.Part) {
 }
 
 // hedge subscribes to the copies of each relay that may hold some that a part needs, and to no others.
-// In a replay from long ago any may be needed, since a relay drops what it has neither memory nor disk for.
 func (in *intake) hedge(part cut.Part) {
 	for _, r := range in.readers {
 		needed := in.proxies(r, part) || slices.ContainsFunc(in.sources, func(s source) bool {
-			wanted := s.over() || s.reader != r && (s.hedged || in.rewound)
+			wanted := s.over() || s.reader != r && (s.hedged || in.rewound && !s.replaysAll())
 			return wanted && part.Needs(s.Source) && in.overlaps(r, &s)
 		})
 		if needed && r.copies == nil && !r.relay.silent() {
@@ -234,6 +241,13 @@ func (in *intake) hedge(part cut.Part) {
 			r.copies = nil
 		}
 	}
+}
+
+// replaysAll reports whether the source's relay can be relied on for all of a replay from long ago. A second replay of its copy would
+// then only double the load of a late takeover. A relay drops what it has neither memory nor disk for, but says so before its watermark.
+func (s *source) replaysAll() bool {
+	r := s.reader
+	return r != nil && s.To == 0 && !s.far() && !s.silent && !r.own.Refused() && !r.dropped.Load()
 }
 
 // overlaps reports whether a relay may have a copy of a source. A relay that got the room after the source lost it has
@@ -251,7 +265,7 @@ func (in *intake) describe(now clock.Time, part cut.Part, s *source) cut.Source 
 	}
 	facts := cut.Source{
 		Source: s.Source, Watermark: r.sentTo(), Quiet: r.relay.quiet, Late: s.waited, Wiped: s.Run < r.relay.firstRun,
-		Offers: r.offers(in.progress.since.Add(progressStep + feed.SegmentDuration)),
+		Offers: r.offers(in.progress.since.Add(2 * feed.SegmentDuration)),
 	}
 	if !part.CatchingUp {
 		facts.Late = min(s.waited, now.Sub(part.Due))
@@ -317,7 +331,7 @@ func (in *intake) resumes() (from clock.Time, news bool) {
 // report tells the relays how far the room has got, if that has changed by enough to matter.
 // New offsets always do: a relay that has not heard of them in time writes its log to disk.
 func (in *intake) report(p progress) {
-	moved := p.since.Sub(in.progress.since).Abs() >= progressStep || p.safe.Sub(in.progress.safe).Abs() >= progressStep
+	moved := max(p.since.Sub(in.progress.since).Abs(), p.safe.Sub(in.progress.safe).Abs()) >= feed.SegmentDuration
 	if !moved && slices.Equal(in.offsets, in.reported) {
 		return
 	}

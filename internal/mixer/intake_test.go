@@ -8,7 +8,6 @@ import (
 	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mixer/cut"
-	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/trunk"
 )
@@ -461,24 +460,6 @@ func TestAFeedIsStalledOnlyByAPrimaryThatNoStandbyCoversFor(t *testing.T) {
 				t.Error("the mixer would not say that it waits")
 			}
 		})
-	}
-}
-
-func TestCatchingUpGoesFirstUntilOthersHaveWaitedOutTheirCourtesy(t *testing.T) {
-	overdue := func(id room.ID, by time.Duration, catchingUp bool) *assignment {
-		return &assignment{id: id, due: opening.Add(-by), urgency: Urgency{catchingUp: catchingUp}}
-	}
-	assignments := []*assignment{
-		overdue("on time", 50*time.Millisecond, false),
-		overdue("taken over", time.Second, true),
-		overdue("taken over, and furthest behind", 2*time.Second, true),
-		overdue("kept waiting", courtesy+time.Millisecond, false),
-	}
-	slices.SortFunc(assignments, byUrgency(opening))
-	for i, want := range []room.ID{"kept waiting", "taken over, and furthest behind", "taken over", "on time"} {
-		if assignments[i].id != want {
-			t.Errorf("place %d goes to the room %q, want %q", i, assignments[i].id, want)
-		}
 	}
 }
 

@@ -3,6 +3,7 @@ package mixer
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/pion/webrtc/v4/pkg/media/oggreader"
 
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
@@ -80,6 +82,7 @@ func (s *solo) run(parts int) {
 			p.Data = p.Data[track.Ref.Size:]
 		}
 		s.head.Next, s.head.Cursors, s.head.Offsets, s.head.Settled = p.Number+1, p.Cursors, p.Offsets, p.Settled
+		s.head.Overdraft = p.Overdraft
 		s.room.Hear(due, publish.Outcome{Kind: publish.Committed, Head: s.head})
 	}
 }
@@ -200,4 +203,37 @@ func TestWhatNoCodecWouldEncodeIsSavedInTheSpeakersTrack(t *testing.T) {
 		t.Errorf("the mix goes up to %d, and %d bytes are saved of 2 s that took %d", slices.Max(silence), s.saved-before, said)
 	}
 	t.Logf("%d bytes were saved before, and %d for the %d that were said", before, s.saved-before, said)
+}
+
+// A watchedEngine notes the overdraft that each part is given, and gives each part its number as one.
+type watchedEngine struct {
+	media.Engine
+	given *[]feed.Overdraft
+}
+
+type watchedEncoder struct {
+	media.Encoder
+	given *[]feed.Overdraft
+}
+
+func (e watchedEngine) NewEncoder() media.Encoder {
+	return watchedEncoder{e.Engine.NewEncoder(), e.given}
+}
+
+func (e watchedEncoder) Encode(dst []byte, c *media.Composition) []byte {
+	*e.given, c.Overdraft = append(*e.given, c.Overdraft), feed.Overdraft{uint32(c.Part), 70_000}
+	return e.Encoder.Encode(dst, c)
+}
+
+func TestOnlyASuccessorsFirstPartIsGivenTheOverdraftOfTheHead(t *testing.T) {
+	var given []feed.Overdraft
+	s := newSolo(t, []sent{{at: time.Hour}})
+	s.engine = watchedEngine{synthetic.NewEngine(feed.Standard), &given}
+	for range 2 {
+		s.takeOver()
+		s.run(3)
+	}
+	if got := fmt.Sprint(given); got != "[[] [] [] [2 70000] [] []]" {
+		t.Errorf("the parts were given the overdrafts %s", got)
+	}
 }

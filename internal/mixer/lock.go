@@ -1,6 +1,9 @@
 package mixer
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // A roomLock guards one room. One goroutine reads a trunk for all of a mixer's rooms, so it must never wait for a room
 // that is being cut: on a busy mixer those waits would take all its time, and the rooms that await their replay would get none.
@@ -8,6 +11,8 @@ import "sync"
 type roomLock struct {
 	mu   sync.Mutex
 	left pile[func()]
+	// owes is set after anything is left, and spares nearly every holder a look at the pile.
+	owes atomic.Bool
 }
 
 func (l *roomLock) Lock() {
@@ -35,9 +40,16 @@ func (l *roomLock) held() bool {
 }
 
 // leave has the lock's next holder call f.
-func (l *roomLock) leave(f func()) { l.left.add(f) }
+func (l *roomLock) leave(f func()) {
+	l.left.add(f)
+	l.owes.Store(true)
+}
 
 func (l *roomLock) catchUp() {
+	if !l.owes.Load() {
+		return
+	}
+	l.owes.Store(false)
 	for _, f := range l.left.take() {
 		f()
 	}

@@ -8,12 +8,9 @@ import (
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
-const (
-	partLength = feed.SegmentDuration / feed.PartsPerSegment
-	// warmUp is how long a room's first part may take after it starts or resumes. That part starts a codec, and decodes
-	// each camera from its last keyframe.
-	warmUp = 2 * time.Second
-)
+// warmUp is how long a room's first part may take after it starts or resumes. That part starts a codec, and decodes
+// each camera from its last keyframe.
+const warmUp = 2 * time.Second
 
 // A Pace measures how far a room has fallen behind for lack of CPU alone. A part is timed from when the relays have delivered it
 // until it is encoded. Time beyond the part's own length adds to a deficit, and a quicker part pays some of that off. So a room that is
@@ -40,7 +37,7 @@ func (p *Pace) Wait() { p.began = 0 }
 // overrun returns the time that the present part has taken, less its length. For a first part that is within warmUp, it returns 0.
 func (p *Pace) overrun(now clock.Time) time.Duration {
 	if took := now.Sub(p.began); p.warm || took > warmUp {
-		return took - partLength
+		return took - feed.PartLength
 	}
 	return 0
 }

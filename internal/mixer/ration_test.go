@@ -8,6 +8,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/mixer/align"
 	"kiteline.dev/kiteline/internal/node/tariff"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -17,13 +18,13 @@ var realTariff = tariff.Of(&room.Placement{Engine: room.Real})
 // It returns the cores that all the rooms took, and which of them were ever rationed.
 func decode(assignments []*assignment, d time.Duration, times func(room, part int) float64) (cores float64, rationed []bool) {
 	rationed = make([]bool, len(assignments))
-	for part := range int(d / partLength) {
+	for part := range int(d / feed.PartLength) {
 		for i, p := range assignments {
 			n := times(i, part)
 			if ration := p.lender(1).ration; ration > 0 {
 				n, rationed[i] = min(n, float64(ration.Microseconds())/float64(realTariff.Decode)), true
 			}
-			took := (float64(realTariff.Encode) + n*float64(p.speakers)*float64(realTariff.Decode)) / 1e6 * float64(partLength)
+			took := (float64(realTariff.Encode) + n*float64(p.speakers)*float64(realTariff.Decode)) / 1e6 * float64(feed.PartLength)
 			p.meter(&receipt{took: time.Duration(took)}, 1)
 			cores += took / float64(d)
 		}
@@ -113,7 +114,7 @@ func onFullLink() ([]*assignment, float64) {
 	price := realTariff.Mixer(6).Bytes
 	assignments := assignmentsOn(tariff.Cost{}, room.Real, 20, 6)
 	resize(assignments[0].usage.Pools, tariff.Cost{CPU: 1e9, Bytes: 20 * price}, 20*price)
-	return assignments, float64(price) * partLength.Seconds()
+	return assignments, float64(price) * feed.PartLength.Seconds()
 }
 
 // relayed plays some time, in which the relays drop most of a room's media while it is rationed. It hears of that a part late.
@@ -122,7 +123,7 @@ func relayed(
 	assignments []*assignment, d time.Duration, times func(room int) float64, part func(times float64) receipt,
 ) (mean float64, ever []bool) {
 	ever, told := make([]bool, len(assignments)), make([]bool, len(assignments))
-	for range d / partLength {
+	for range d / feed.PartLength {
 		for i, p := range assignments {
 			n := times(i)
 			if told[i] {
@@ -130,7 +131,7 @@ func relayed(
 			}
 			told[i], ever[i] = p.rationed, ever[i] || p.rationed
 			p.meter(new(part(n)), 1)
-			mean += n / float64(len(assignments)) / float64(d/partLength)
+			mean += n / float64(len(assignments)) / float64(d/feed.PartLength)
 		}
 	}
 	return mean, ever
@@ -195,7 +196,7 @@ func TestSyntheticRoomsAreRationedOnlyOnAMixerThatIsLate(t *testing.T) {
 	price := standard.Mixer(6).CPU
 	costing := func(times float64) receipt {
 		frames := max(0, times*float64(price)-float64(standard.Encode)) / float64(frameTime.Microseconds())
-		return receipt{report: align.Report{Decoded: int(frames * partLength.Seconds())}}
+		return receipt{report: align.Report{Decoded: int(frames * feed.PartLength.Seconds())}}
 	}
 	for _, late := range []bool{false, true} {
 		assignments := assignmentsOn(tariff.Cost{CPU: rooms * price, Bytes: 1e9}, room.Synthetic, rooms, 6)

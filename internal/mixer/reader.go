@@ -17,6 +17,8 @@ type reader struct {
 	// other sources, and is nil unless one of those cannot speak for itself.
 	own, copies *subscription
 	closed      atomic.Bool
+	// dropped says that the relay has told of packets that it has dropped.
+	dropped atomic.Bool
 	// fillsGap says that the relay is far, and its live packets come through copies. What it sends us itself is then
 	// only for the tracks: old packets among the live ones would make the mix take a stream for stopped.
 	fillsGap atomic.Bool

@@ -101,6 +101,9 @@ func (r *relay) listen() {
 
 func (r *relay) silent() bool { return r.quiet > cut.Silence }
 
+// late reports whether the relay's latest tick is old.
+func (r *relay) late(now clock.Time) bool { return r.heard != 0 && now.Sub(r.heard) > 2*cut.Silence }
+
 // relays holds all the relays of the cell, by name.
 type relays map[string]*relay
 

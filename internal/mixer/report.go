@@ -59,7 +59,10 @@ func (m *mixer) report() {
 	replaying, awaited := map[*relay]bool{}, map[*relay]bool{}
 	var troubled []problem.InRoom
 	var syntheticRooms, realRooms Majority
-	held := 0.0
+	held, anyLate := 0.0, false
+	for _, relay := range m.relays {
+		anyLate = anyLate || relay.late(now) || relay.silent()
+	}
 	for _, p := range m.assignments {
 		if !p.claimed || p.over {
 			continue
@@ -79,8 +82,8 @@ func (m *mixer) report() {
 		default:
 			syntheticRooms.Add(p.pace.Behind(now))
 		}
-		for i, s := range p.intake.sources {
-			if s.To == 0 && s.reader != nil {
+		for i := 0; anyLate && i < len(p.intake.sources); i++ { // Only a late relay needs this look into every room.
+			if s := &p.intake.sources[i]; s.To == 0 && s.reader != nil {
 				if s.reader.sentTo() == 0 {
 					replaying[s.reader.relay] = true
 				}
@@ -100,7 +103,7 @@ func (m *mixer) report() {
 			continue
 		}
 		// Ticks wait behind a replay, so their delay then says nothing against the relay.
-		late := relay.heard != 0 && now.Sub(relay.heard) > 2*cut.Silence
+		late := relay.late(now)
 		if relay.silent() || late && !replaying[relay] {
 			r.Unreachable = append(r.Unreachable, name)
 		}

@@ -14,6 +14,7 @@ import (
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/prefetch"
 	"kiteline.dev/kiteline/internal/wire/problem"
 	"kiteline.dev/kiteline/internal/wire/trunk"
 )
@@ -45,11 +46,11 @@ type Room struct {
 	id      room.ID
 	profile feed.Profile
 	engine  media.Engine
-	aligner *align.Aligner
 	tracks  tracks
 	// renderer draws its names and images, unless it is nil.
 	renderer layout.Renderer
 
+	aligner *align.Aligner
 	// kept is the aligner that has the input from droppedTo on, while refused parts from before that
 	// are composed again from the relays' packet logs. Otherwise it is nil.
 	kept *align.Aligner
@@ -89,6 +90,8 @@ type turn struct {
 	origin      clock.Time // where the current anchor puts media time zero
 
 	messaged uint64 // the version of the last message that its parts, or the head's, have
+	// overdraft is the head's, until the first part has been cut. The encoder then keeps its own.
+	overdraft feed.Overdraft
 
 	fromOpening bool // its first part is the room's, and began before we learned of its seats
 
@@ -134,6 +137,11 @@ func (r *Room) Receive(run trunk.Run) {
 	}
 }
 
+// touches returns the memory that Watermark and Receive use each time.
+func (r *Room) touches() []prefetch.Opaque {
+	return []prefetch.Opaque{prefetch.Behind(&r.aligner), r.tracks.Touches(), r.aligner.Touches()}
+}
+
 // Hear takes the publisher's outcome of a claim or a commit. A takeover from another mixer and a refused commit are handled
 // alike: the room goes on from the head that the publisher gives.
 // Hear reports whether the room has dropped input that it now needs. The driver must then subscribe again.
@@ -149,7 +157,7 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) (resubscribe bool) {
 		}
 		*t = turn{number: o.Turn, seatsRev: o.SeatsRev, encoder: r.engine.NewEncoder(), redo: t.inHand(o.Head.Next)}
 		t.committed, t.spooled, t.next = o.Head.Next-feed.Part(o.Pending), o.Spooled, o.Head.Next
-		t.origin, t.messaged = now.Add(-r.phase()), o.Head.Messaged
+		t.origin, t.messaged, t.overdraft = now.Add(-r.phase()), o.Head.Messaged, o.Head.Overdraft
 		if t.next > 0 {
 			t.origin = o.Head.CapturedAt(t.next).Add(-r.profile.Start(t.next))
 		} else if live := r.seats.LiveAt; live != 0 {
@@ -288,7 +296,9 @@ func (d Draft) Encode(buf []byte) publish.Part {
 		d.addChunks()
 		return d.Part
 	}
+	d.composition.Overdraft = d.Overdraft
 	d.Data = d.encoder.Encode(buf, d.composition)
+	d.Overdraft = d.composition.Overdraft
 	d.setOffsets()
 	d.bundle()
 	return d.Part
@@ -302,7 +312,7 @@ func (r *Room) Cut(now clock.Time) Draft {
 		Part: publish.Part{Room: r.id, Turn: t.number, Number: t.next, SeatsRev: r.seatsRev, SeatsVersion: r.seats.Version}, encoder: t.encoder,
 	}
 	opens := t.next.Index() == 0
-	p.Messaged = t.messaged
+	p.Messaged, p.Overdraft, t.overdraft = t.messaged, t.overdraft, nil
 	if r.closes(now) {
 		t.number, p.Last, p.EndedAt = 0, true, r.seats.EndedAt
 		r.addLastTracks(now, &p)

@@ -402,7 +402,7 @@ func TestAFeedEndsWithAllThatCameBeforeTheCutoffMixedOrSaved(t *testing.T) {
 func revocationBehindAQueue(t *testing.T, op room.Op, delay time.Duration, source uint64) *taping {
 	s := newTaping(t, false)
 	s.delay = func(p *trunk.Packet, _ time.Duration) time.Duration {
-		p.Bounds = capture.Bounds{Capture: p.Capture.Add(delay / 2), Error: delay / 2, Unbounded: true}
+		p.Bounds = capture.Bounds{Capture: p.Capture.Add(delay / 2), Error: delay / 2, Doubt: capture.Doubt{Unbounded: true}}
 		return delay
 	}
 	s.run(8 * time.Second)
@@ -450,7 +450,7 @@ func TestABacklogFromTheLastSecondBeforeARoomsEndIsSavedWithItsVideo(t *testing.
 			drained := s.now.Add(6 * time.Second)
 			s.delay = func(p *trunk.Packet, _ time.Duration) time.Duration {
 				if p.Straggler = proved; !proved {
-					p.Bounds = capture.Bounds{Capture: drained, Unbounded: true}
+					p.Bounds = capture.Bounds{Capture: drained, Doubt: capture.Doubt{Unbounded: true}}
 				}
 				return drained.Sub(s.now)
 			}
@@ -533,7 +533,7 @@ func TestABacklogThatMissedTheCutoffIsSavedOnceItsRelayProvesItsAge(t *testing.T
 		s.run(2 * time.Second)
 		from, drained, captured := len(s.log), s.now.Add(5*time.Second), map[packetName]clock.Time{}
 		s.delay = func(p *trunk.Packet, _ time.Duration) time.Duration {
-			captured[packetName{p.Video, p.Seq}], p.Bounds = p.Capture, capture.Bounds{Capture: drained, Unbounded: true}
+			captured[packetName{p.Video, p.Seq}], p.Bounds = p.Capture, capture.Bounds{Capture: drained, Doubt: capture.Doubt{Unbounded: true}}
 			return drained.Sub(s.now)
 		}
 		s.run(3 * time.Second)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/mixer/deadline"
 	"kiteline.dev/kiteline/internal/node/tariff"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
@@ -60,11 +61,11 @@ func (p *assignment) meter(r *receipt, speed float64) {
 	t := tariff.Of(&p.placement)
 	price := t.Mixer(p.speakers)
 	packets, bytes := r.report.Packets, max(r.report.Bytes, tariff.Copies*r.saved)
-	switch priced := int(float64(price.Bytes) * partLength.Seconds()); {
+	switch priced := int(float64(price.Bytes) * feed.PartLength.Seconds()); {
 	case p.backfill.Load() > 0:
 		p.backfill.Add(-1)
 		packets, bytes = 0, min(bytes, priced)
-	case r.lag > courtesy: // Its packets may be those of many parts. Or it is late because costly rooms fill the link.
+	case r.lag > deadline.Tolerance: // Its packets may be those of many parts. Or it is late because costly rooms fill the link.
 		packets, bytes = 0, min(bytes, tariff.Guarantee*priced)
 	}
 	cpu, synthetic := time.Duration(speed*float64(r.took)), p.placement.Engine != room.Real
@@ -72,12 +73,16 @@ func (p *assignment) meter(r *receipt, speed float64) {
 		cpu = time.Duration(t.Encode)*time.Microsecond/feed.PartsPerSegment + time.Duration(r.report.Decoded)*frameTime
 	}
 	cpu += time.Duration(packets) * packetTime
-	standing := p.usage.Observe(cpu, bytes, price, partLength)
+	standing := p.usage.Observe(cpu, bytes, price, feed.PartLength)
 	if gauge := p.usage.Pools.Gauge; synthetic {
-		gauge.Credit(price.CPU+p.usage.Excess().CPU, partLength, cpu, usualUse)
+		gauge.CreditUse(price.CPU+p.usage.Excess().CPU, feed.PartLength, cpu, usualUse)
+		if !p.metered { // The room has been claimed, and has taken in packets since before this part began.
+			gauge.CreditSetup(time.Duration(setupSeconds*float64(price.CPU)) * time.Microsecond)
+		}
 	} else { // A real room's price is for the costliest cameras, so it earns only what it used.
-		gauge.Credit(math.MaxInt32, partLength, cpu, 1)
+		gauge.CreditUse(math.MaxInt32, feed.PartLength, cpu, codecShare)
 	}
+	p.metered = true
 	// A real room's engine keeps to the CPU that it is lent. All other work follows from the packets, which only a relay may drop.
 	p.capped = p.usage.OverInBytes() || synthetic && standing != tariff.Within
 	p.rationed = p.usage.OverRationInBytes() || synthetic && p.usage.OverRation()

@@ -45,6 +45,12 @@ func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) err
 		n.Log.Warn("the folder is older than this relay's last run left it, so its packet log may lack some media", "dir", n.Dir)
 	}
 	go n.reclaimName(ctx, hasStopped)
+	if n.Role != ledger.Relay && n.Role != ledger.Mixer { // This comes after the node has counted its cores.
+		go n.fitProcessors(ctx)
+	}
+	if n.hasMember() {
+		go n.declareMembership(ctx)
+	}
 	return nil
 }
 
@@ -57,6 +63,7 @@ func (n *Node) register(ctx context.Context) error {
 	r.Lock()
 	defer r.Unlock()
 	record := r.record
+	record.API = n.isAPINode()
 	if n.IsDraining() {
 		record.RTMP, record.Process = "", "" // Its port is closed, and a run of a drained process would inherit the drain.
 	}

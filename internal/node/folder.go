@@ -157,7 +157,11 @@ func (n *Node) DiskFails() bool {
 // save makes a superblock durable. After an error, superblock returns the new one all the same.
 func (f *folder) save(superblock ledger.Superblock) error {
 	next := slot{Superblock: superblock, Serial: f.saved.Load().Serial + 1}
-	if len(next.line()) >= slotSize-len("4294967295") { // The CRC is still to come.
+	tooLong := func() bool { return len(next.line()) >= slotSize-len("4294967295") } // The CRC is still to come.
+	if tooLong() {
+		next.Audited = ""
+	}
+	if tooLong() {
 		next.Roster = ""
 	}
 	f.saved.Store(&next)

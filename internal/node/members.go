@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -96,6 +97,9 @@ func (n *Node) followMembers(ctx, runtime context.Context) error {
 		return ctx.Err()
 	}
 }
+
+// MemberList returns the members of an embedded ledger. It is zero with an etcd of the operator's.
+func (n *Node) MemberList() ledger.Members { return *cmp.Or(n.memberList.Load(), new(ledger.Members)) }
 
 // MemberStates asks each member of list what it is doing now. Only a control node with an
 // embedded ledger may call it.

@@ -12,7 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node/tariff"
+	"kiteline.dev/kiteline/internal/sys/connlimit"
 	"kiteline.dev/kiteline/internal/sys/machine"
 )
 
@@ -67,11 +69,11 @@ func (n *Node) saveBenchmark() {
 
 // Gauge returns the gauge to which a relay or a mixer credits its work, and whose speed goes into its heartbeats. It is nil if the
 // operator has set RoomsPerCore. The node shows its speed only while its lateness is at most punctual.
-// Call it between Benchmark and Announce.
-func (n *Node) Gauge(benchmarked tariff.Cost, trust float64, punctual time.Duration) *tariff.Gauge {
+// See [tariff.Gauge] for fixed and full. Call it between Benchmark and Announce.
+func (n *Node) Gauge(benchmarked tariff.Cost, fixed, full float64, punctual time.Duration) *tariff.Gauge {
 	if result := n.result.Load(); result != nil {
-		n.gauge = &tariff.Gauge{Benchmark: result.RoomsPerCore, Price: benchmarked.CPU, Trust: trust, Speed: tariff.Speed{Best: result.Best}}
-		n.punctual = punctual
+		n.gauge = &tariff.Gauge{Benchmark: result.RoomsPerCore, Price: benchmarked.CPU, Fixed: fixed, Full: full}
+		n.gauge.Speed.Best, n.punctual = result.Best, punctual
 	}
 	return n.gauge
 }
@@ -117,5 +119,8 @@ func (n *Node) resources() machine.Resources {
 	}
 	r := machine.Detect(host)
 	r.Machine, r.LinkMbps, r.RoomsPerCore = cmp.Or(n.Machine, r.Machine), cmp.Or(n.LinkMbps, r.LinkMbps), n.RoomsPerCore
+	if n.Role == ledger.Control {
+		r.Connections = connlimit.Process().Size()
+	}
 	return r
 }

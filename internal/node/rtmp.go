@@ -6,6 +6,8 @@ import (
 	"crypto/tls"
 	"net"
 	"net/url"
+
+	"kiteline.dev/kiteline/internal/sys/connlimit"
 )
 
 // rtmpPort is an offset from Flags.Port. Only edges use it, and they have no member of the ledger.
@@ -15,7 +17,7 @@ const rtmpPort = 2
 // It returns the URL that the port has by default.
 func (n *Node) ListenRTMP(ctx context.Context, port int) (_ net.Listener, address string, _ error) {
 	port = cmp.Or(port, n.Port+rtmpPort)
-	l, err := n.open("RTMP", hostPort(n.Listen, port))
+	l, err := n.open(connlimit.Listen, "RTMP", hostPort(n.Listen, port))
 	if err != nil || n.TLSCert == "" {
 		return l, "rtmp://" + hostPort(n.Advertise, port) + "/live", err
 	}

@@ -6,17 +6,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/commitlog"
 	"kiteline.dev/kiteline/internal/room"
 )
 
 // seatsRoute is where a relay or a mixer takes a room's seats from another node, in case it has lost the ledger.
 const seatsRoute = "/seats"
-
-// seatsTimeout bounds one send, since a dead node is silent.
-const seatsTimeout = 1500 * time.Millisecond
 
 // sentSeats are a room's seats as the ledger had them at Rev, for the holder of an assignment.
 type sentSeats struct {
@@ -29,19 +26,23 @@ type sentSeats struct {
 
 // SendSeats sends a room's seats to the holder of an assignment, by way of the node called via, which may be that one.
 // It returns nil once the holder has them or later ones, or has restarted.
-// It outlives ctx, since a request that is abandoned costs its connection.
 func (n *Node) SendSeats(ctx context.Context, via string, to room.Assignment, r *ledger.Room) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), seatsTimeout)
+	return n.put(ctx, via, seatsRoute, sentSeats{via, to, r.ID, r.Seats, r.SeatsRev})
+}
+
+// put sends a message to a route of the node called via. It outlives ctx, since a request that is abandoned costs its connection.
+func (n *Node) put(ctx context.Context, via, route string, message any) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), commitlog.Patience) // A dead node is silent.
 	defer cancel()
 	peer, known := n.Mirror.Node(via)
 	if !known {
 		return fmt.Errorf("there is no node %q", via)
 	}
-	body, err := json.Marshal(sentSeats{via, to, r.ID, r.Seats, r.SeatsRev})
+	body, err := json.Marshal(message)
 	if err != nil {
 		return err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPut, "https://"+peer.Addr+seatsRoute, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPut, "https://"+peer.Addr+route, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -69,6 +70,10 @@ func (n *Node) takeSeats(w http.ResponseWriter, r *http.Request) {
 	case self != nil && self.Run == sent.To.Run:
 		err = n.reseat(r.Context(), &sent)
 	}
+	answerPut(w, err)
+}
+
+func answerPut(w http.ResponseWriter, err error) {
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return

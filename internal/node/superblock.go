@@ -51,7 +51,9 @@ type servedSuperblock struct {
 
 func (n *Node) serveSuperblock() {
 	n.Mesh.Mux.HandleFunc("GET "+superblockRoute, func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(servedSuperblock{n.Superblock(), n.process}) // The peer will ask again.
+		served := servedSuperblock{n.Superblock(), n.process}
+		served.Zone = n.Zone
+		_ = json.NewEncoder(w).Encode(served) // The peer will ask again.
 	})
 	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{
@@ -147,6 +149,9 @@ func (n *Node) currentSuperblock() ledger.Superblock {
 	superblock.Stores, superblock.Roster, superblock.Peer = saved.Stores, saved.Roster, saved.Peer
 	if stores := n.Mirror.Nodes(ledger.Store); len(stores) > 0 { // The mirror starts empty.
 		superblock.Stores, superblock.Roster, superblock.Peer = len(stores), ledger.RosterOf(stores), n.peerAmong(stores)
+		if superblock.Audited != "" && superblock.Audited != ledger.ZoningOf(stores) {
+			superblock.Audited = "" // A recovery would take it for the cell's last zoning.
+		}
 	}
 	return superblock
 }

@@ -26,7 +26,7 @@ const (
 	maxWitnesses = 4
 )
 
-// AwaitWitnesses returns once two stores, or S3, have a superblock that is later than all that the ledger
+// AwaitWitnesses returns once a quorum of the stores, or S3, have a superblock that is later than all that the ledger
 // had done before the call. They then refuse any copy of the ledger that lacks it.
 //
 // It fails only when ctx ends. What the ledger has done is in force all the same, but must not be acknowledged.
@@ -61,7 +61,7 @@ var errUnwitnessed = errors.New("the change is in force, but the stores have not
 // serveWitnessed runs the rounds of [Node.AwaitWitnesses] until ctx ends. A change does not queue behind a round that a slow
 // store holds up, which would double its wait.
 func (n *Node) serveWitnessed(ctx context.Context) {
-	if n.bucket == nil {
+	if !n.savesOwnMark() {
 		n.witnessed.overlapAfter = witnessPause
 	}
 	n.witnessed.serve(ctx, nil, func(ctx context.Context) error {
@@ -77,14 +77,23 @@ func (n *Node) CallStores(ctx context.Context) (hasSuperblock bool) {
 	return n.renewMark(ctx) == nil && n.showMark(ctx)
 }
 
-// showMark reports whether the witnesses have saved the node's high-water mark.
+// savesOwnMark reports whether the node's own superblock in S3 is one that a cold start reads.
+func (n *Node) savesOwnMark() bool {
+	return n.bucket != nil && (n.Role == ledger.Control || n.Role == ledger.Store)
+}
+
+// showMark reports whether the witnesses have saved the node's high-water mark. On S3, any one control node does that for a mixer.
 func (n *Node) showMark(ctx context.Context) bool {
-	if n.bucket == nil {
-		stores := n.Mirror.Nodes(ledger.Store)
-		up, need := reachable(stores), min(ledger.WitnessQuorum, len(stores))
-		return len(up) >= need && n.renewAt(ctx, up[:min(len(up), maxWitnesses)], n.Ledger.Superblock(), need, StoreTimeout)
+	if n.savesOwnMark() {
+		return n.saveBucketSuperblock(ctx)
 	}
-	return n.saveBucketSuperblock(ctx)
+	witnesses, quorum := n.Mirror.Nodes(ledger.Control), ledger.Quorum{Stores: 1}
+	if n.bucket == nil {
+		witnesses = n.Mirror.Nodes(ledger.Store)
+		quorum = ledger.QuorumOf(witnesses)
+	}
+	asked := ledger.AcrossZones(reachable(witnesses), maxWitnesses)
+	return quorum.MetBy(asked) && n.renewAt(ctx, asked, n.Ledger.Superblock(), quorum, StoreTimeout)
 }
 
 // reachable returns the nodes that are not down.
@@ -93,24 +102,28 @@ func reachable(nodes []ledger.Node) []ledger.Node {
 }
 
 // renewAt asks some nodes to witness the high-water mark in a superblock, or with none to renew their own, and reports
-// whether need of them have done so in time.
+// whether a quorum of them have done so in time.
 // A node answers only to its own name, if one is given, so one at the old address of another does not count twice.
-func (n *Node) renewAt(ctx context.Context, peers []ledger.Node, of ledger.Superblock, need int, timeout time.Duration) bool {
-	answers := make(chan error, len(peers))
-	for _, peer := range peers {
+func (n *Node) renewAt(ctx context.Context, peers []ledger.Node, of ledger.Superblock, quorum ledger.Quorum, timeout time.Duration) bool {
+	answers := make(chan *ledger.Node, len(peers)) // nil for a peer that has failed
+	for i, peer := range peers {
 		go func() { // It outlives the call, since a request that is abandoned costs its connection.
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			_, err := fetch.Get(ctx, n.Mesh.HTTP, "https://"+peer.Addr+renewRoute+"?"+witnessQuery(peer.Name, of))
-			answers <- err
+			if _, err := fetch.Get(ctx, n.Mesh.HTTP, "https://"+peer.Addr+renewRoute+"?"+witnessQuery(peer.Name, of)); err != nil {
+				answers <- nil
+			} else {
+				answers <- &peers[i]
+			}
 		}()
 	}
-	for left := len(peers); need > 0 && left > 0; left-- {
-		if <-answers == nil {
-			need--
+	var witnesses []ledger.Node
+	for left := len(peers); !quorum.MetBy(witnesses) && left > 0; left-- {
+		if peer := <-answers; peer != nil {
+			witnesses = append(witnesses, *peer)
 		}
 	}
-	return need == 0
+	return quorum.MetBy(witnesses)
 }
 
 // ObeysALedger reports whether the node at a mesh address can write its high-water mark now, to whichever ledger it is bound to.
@@ -139,18 +152,23 @@ func parseWitnessed(r *http.Request) (of ledger.Superblock) {
 	return of
 }
 
-// witness returns nil once the node's folder refuses any ledger that lacks the high-water mark in a peer's superblock.
+// witness returns nil once the node's folder, or on S3 the bucket, refuses any ledger that lacks the mark in a peer's superblock.
 func (n *Node) witness(ctx context.Context, of ledger.Superblock, save func() error) error {
-	if of.HighWaterMark.Key == "" {
-		return n.renewals.await(ctx)
-	}
-	if n.Ledger.Witness(of.Identity, of.HighWaterMark) {
+	renew := n.renewals.await
+	switch {
+	case of.HighWaterMark.Key == "":
+		return renew(ctx)
+	case n.savesOwnMark():
+		renew = n.AwaitWitnesses
+	case n.Ledger.Witness(of.Identity, of.HighWaterMark):
 		return save()
 	}
-	if _, err := of.Check(ctx, n.Ledger); err != nil {
+	// The node's own mark stands for the peer's. The check comes last, so that it also sees a cold start that came before the saving.
+	if err := renew(ctx); err != nil {
 		return err
 	}
-	return n.renewals.await(ctx)
+	_, err := of.Check(ctx, n.Ledger)
+	return err
 }
 
 // needsVerification reports whether a starting node must have the stores verify the ledger. An embedded ledger is verified after every
@@ -178,7 +196,7 @@ func (n *Node) othersStayed(ctx context.Context, nodes []ledger.Node) bool {
 	for _, addr := range n.Join {
 		peers = append(peers, ledger.Node{Addr: addr})
 	}
-	return n.renewAt(ctx, peers, ledger.Superblock{}, 1, ledger.MaxElection)
+	return n.renewAt(ctx, peers, ledger.Superblock{}, ledger.Quorum{Stores: 1}, ledger.MaxElection)
 }
 
 // HasStorage reports whether the cell has had a place for packs. A ledger that no store has joined

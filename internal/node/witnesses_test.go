@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -87,5 +89,44 @@ func TestAStoreReadsTheMarkThatItIsShown(t *testing.T) {
 		if got := parseWitnessed(httptest.NewRequest(http.MethodGet, "/?"+witnessQuery("a", shown), nil)); got != shown {
 			t.Errorf("shown %+v, it reads %+v", shown, got)
 		}
+	}
+}
+
+func TestAChangeIsWitnessedInTwoZones(t *testing.T) {
+	client := closedLedger(t)
+	for _, test := range []struct {
+		zones, silent string // a letter for each store, and those of the zones that do not answer
+		witnessed     bool
+	}{
+		{"aabbcc", "a", true},
+		{"aabbcc", "bc", false},
+		{"aaaabc", "a", true},
+		{"aaaabc", "b", true},
+		{"aaaabc", "bc", false},
+		{"aabb", "b", false},
+		{"aab", "b", true},
+		{"aaa", "", true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			peers, kv := delays{}, memory.New()
+			n := &Node{Mirror: ledger.NewMirror(), witnessed: newRounds(), Mesh: &mesh.Mesh{HTTP: &http.Client{Transport: peers}}, Ledger: client}
+			for i, zone := range test.zones {
+				name := fmt.Sprint("store-", i)
+				if _, err := ledger.Register(t.Context(), kv, ledger.Node{Name: name, Role: ledger.Store, Zone: string(zone), Addr: name}); err != nil {
+					t.Fatal(err)
+				}
+				if strings.ContainsRune(test.silent, zone) {
+					peers[name] = time.Hour
+				}
+			}
+			go n.Mirror.FollowNodes(t.Context(), kv)
+			go n.serveWitnessed(t.Context())
+			synctest.Wait()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if err := n.AwaitWitnessesOfWrites(ctx); (err == nil) != test.witnessed {
+				t.Errorf("with stores in %s, and %q silent: %v", test.zones, test.silent, err)
+			}
+		})
 	}
 }

@@ -31,7 +31,7 @@ func (p publicHosts) network() string {
 	return "ip6"
 }
 
-// resolve returns an address for each host. A host keeps its address of before while DNS fails or still gives it.
+// resolve returns an address for each host. A host keeps its previous address for as long as DNS still lists that address, or fails.
 func (p publicHosts) resolve(ctx context.Context, before []netip.Addr) (addrs []netip.Addr, failures error) {
 	addrs = make([]netip.Addr, len(p.hosts))
 	copy(addrs, before)
@@ -49,8 +49,8 @@ func (p publicHosts) resolve(ctx context.Context, before []netip.Addr) (addrs []
 	return addrs, failures
 }
 
-// followPublicHosts sets the addresses in our answers, and keeps them current. When the relay starts, DNS may
-// still give those of its last run.
+// followPublicHosts sets the addresses that go into our SDP answers, and keeps them current. When the relay starts, DNS may still have the
+// addresses of its last process.
 func (r *relay) followPublicHosts(local netip.Addr, hosts []string) error {
 	if len(hosts) == 0 {
 		hosts = []string{r.node.Advertise}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxOwnAdmissions is how many of a speaker's offers are remembered. So no speaker can push out another's.
+	// maxOwnAdmissions is how many of one speaker's offers are remembered. The bound keeps a speaker from evicting another's offers.
 	maxOwnAdmissions = 16
 	// maxAdmissions leaves space for some speakers who have left, and may join again.
 	maxAdmissions = 2 * room.MaxSeats * maxOwnAdmissions
@@ -21,8 +21,8 @@ type admission struct {
 	credentials rtc.Credentials
 }
 
-// admissions are a room's latest, oldest first. A paused control node may hold a copy of an
-// offer until the speaker has made another, which that copy must not replace.
+// admissions are a room's latest answered offers, oldest first. A paused control node may deliver a copy of an old offer after the speaker
+// has made a newer one, and that copy must not replace the newer connection.
 type admissions []admission
 
 func (list *admissions) add(a admission) {
@@ -41,7 +41,7 @@ func (a admission) repeats(other admission) bool {
 	return a.speaker == other.speaker && a.key == other.key && a.sdp == other.sdp
 }
 
-// replaced returns the answer to an offer that has come before, if its speaker has made a later one since.
+// replaced returns our earlier answer to a repeated offer, if the offer's speaker has made a later one since.
 func (list *admissions) replaced(a admission) (_ rtc.Credentials, ok bool) {
 	i := slices.IndexFunc(*list, a.repeats)
 	if i < 0 || !slices.ContainsFunc((*list)[i+1:], func(later admission) bool { return later.speaker == a.speaker }) {

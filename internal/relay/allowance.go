@@ -29,7 +29,7 @@ const (
 	plainAudioCost, plainAudioByteCost = 16 * time.Millisecond, 32 * time.Microsecond
 	// Reports and transport-cc.
 	plainFeedbackCost = 40 * time.Millisecond
-	// A seat's connections: as many at once as a speaker may offer, and then one in 10 s.
+	// New connections to a seat: a burst as large as a speaker may offer, and then one in 10 s.
 	plainOfferCost  = 10 * time.Second
 	plainOfferBurst = offerBurst / offerCost * plainOfferCost
 )
@@ -52,8 +52,8 @@ func (r *relay) resizePools() {
 // mixerDelay is how long a mixer takes to see that a room sends less, and to say so.
 const mixerDelay = 2 * time.Second
 
-// standingAtMixer returns how the room's usage at its mixer compares with its allowance. elapsed is the time since the last reading.
-// The mixer's reports lag, so a room that it rations counts as Over, which deepens the cutback, only after mixerDelay.
+// standingAtMixer returns how the room's usage at its mixer compares with its allowance. elapsed is the time since the last reading. Over
+// deepens the cutback, and the mixer's reports lag. So a room that the mixer is limiting counts as Over only after mixerDelay.
 func (s *roomState) standingAtMixer(elapsed time.Duration) tariff.Standing {
 	if !s.mixerWants.Rationed() {
 		s.usage.rationed = 0
@@ -110,7 +110,8 @@ func (c *conn) affordsMedia(now clock.Time, kind rtc.Kind, size int) bool {
 	return false
 }
 
-// affordsAudio is asked for each datagram, and again for each frame, since RED can bring several.
+// affordsAudio reports whether a room that is cut back still accepts some audio. It is called for each datagram, and again for each
+// frame, since RED can bring several.
 func (c *conn) affordsAudio(now clock.Time, plain *tokenBucket, cost time.Duration) bool {
 	if plain.take(now, cost, backlogBurst) || c.room.cutback < allButPlain {
 		return true

@@ -75,7 +75,7 @@ func runHostile(cells []*cell, hostile int, do hostility, d time.Duration) []flo
 			if c.run(ms); s.tidied == c.now {
 				before = 0
 			}
-			costs[i] += 1e6 * float64(s.usage.cpu-before) / float64(d) / float64(s.spec.tariff().Relay(len(c.guests)).CPU)
+			costs[i] += 1e6 * float64(s.usage.cpu-before) / float64(d) / s.ordinaryCount(len(c.guests))
 		}
 	}
 	return costs

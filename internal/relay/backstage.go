@@ -9,12 +9,16 @@ import (
 	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
-// A speaker who is backstage, or in a rehearsal, is off air and is still forwarded. Their streams are off air for life,
-// since going on air opens new ones. Only listeners get them, here and at the other relay: no mixer, log or disk does.
+// A speaker who is backstage, or in a rehearsal, is off air but is still forwarded. Their streams stay off air for good, since going on air
+// opens new streams. Only listeners get an off-air stream, here and at the other relay. No mixer, log or disk does.
 
-// leastEncoding is the time that we allow any sender's video encoder, beyond what its offer states, when video goes on air
-// that it was already sending. A client may state 0, which holds only for a mute, under which it sends nothing.
+// leastEncoding is the encoder delay that we assume beyond what an offer states, when video that was already being sent goes on air. A
+// client may state 0, which is true only after a mute during which it sent nothing.
 const leastEncoding = 200 * time.Millisecond
+
+// lastRepair is the age up to which a packet of an ended stream is retransmitted. It ensures that nothing is
+// sent 1 s after a kick or a mute.
+const lastRepair = rtc.Patience / 2
 
 func (a *roomSpec) setStaging(seats *room.Seats) {
 	a.rehearsal, a.videoOnAt, a.videoUnmutes = seats.Rehearsal, seats.VideoOnAt, seats.VideoUnmutes
@@ -26,47 +30,47 @@ func (a *roomSpec) setStaging(seats *room.Seats) {
 	}
 }
 
-// nobody is the source of a slot whose listener may not have its seat. It is never written to.
+// nobody is an empty seat. It fills a slot whose real seat is backstage, for a listener who may not hear that. It is never written to.
 var nobody seat
 
 // sourceOf returns the seat that fills one of the listener's slots.
-func (c *conn) sourceOf(slot int) *seat {
-	s := c.room
-	source := &s.seats[room.SeatInSlot(c.seat, slot)]
-	if source.Backstage && !s.spec.hearsBackstage[c.seat] {
+func (l *listener) sourceOf(slot int) *seat {
+	s := l.room
+	source := &s.seats[room.SeatInSlot(l.seat, slot)]
+	if source.Backstage && !s.spec.hearsBackstage[l.seat] {
 		return &nobody
 	}
 	return source
 }
 
-// mayGet reports whether the listener may be sent a packet now: at first, again, in a hole or in RED.
-func (c *conn) mayGet(now clock.Time, from *stream, p *trunk.Packet) bool {
-	s := c.room
+// mayGet reports whether the listener may be sent a packet now, whether as a first transmission, as a retransmission, in a hole or in RED.
+func (l *listener) mayGet(now clock.Time, from *stream, p *trunk.Packet) bool {
+	s := l.room
 	source := &s.seats[from.seat]
 	backstage := source.Backstage
 	if from.ended {
 		backstage = from.endedBackstage
 	}
-	if backstage && (!s.spec.hearsBackstage[c.seat] || from.mayPredate(p, s.seats[c.seat].letIn)) {
+	if backstage && (!s.spec.hearsBackstage[l.seat] || from.mayPredate(p, s.seats[l.seat].letIn)) {
 		return false
 	}
 	offAir := from.ended || p.Video && (source.VideoMuted || p.Capture < source.videoUnmuted)
 	return !offAir || now.Sub(p.Capture) <= lastRepair
 }
 
-// mayPredate reports whether a packet from backstage may have been captured before a listener was let in.
-// Nothing that its speaker has sent is secret from one who was there first.
+// mayPredate reports whether a backstage packet may have been captured before a listener was let in. If the listener was let in before the
+// packet's speaker was seated, the packet's estimated capture time is enough.
 func (s *stream) mayPredate(p *trunk.Packet, letIn clock.Time) bool {
 	return p.Capture < letIn || letIn > s.seatedAt && p.BackstageDate() < letIn
 }
 
-// videoOf returns the stream that fills one of the listener's video slots, or nil.
-// A keyframe would be asked for in vain while its frames may be from before the listener was let in.
-func (c *conn) videoOf(now clock.Time, slot int) *stream {
-	source, video := c.sourceOf(slot), &c.downlink.videos[slot]
+// videoOf returns the stream that fills one of the listener's video slots, or nil. It is nil while a backstage stream's frames may be from
+// before the listener was let in, since a keyframe request would then be wasted.
+func (l *listener) videoOf(now clock.Time, slot int) *stream {
+	source, video := l.sourceOf(slot), &l.videos[slot]
 	if video.from == nil && source.video != nil && source.Backstage {
 		var newest trunk.Packet
-		if l := source.video.layerFor(video.target); l.get(l.newest, &newest) && !c.mayGet(now, source.video, &newest) {
+		if from := source.video.layerFor(video.target); from.get(from.newest, &newest) && !l.mayGet(now, source.video, &newest) {
 			if now.Sub(newest.Capture) < rtc.Patience { // A still screen sends no more until it is asked.
 				video.suspend(max(video.notBefore, newest.Capture+1))
 				return nil
@@ -76,17 +80,17 @@ func (c *conn) videoOf(now clock.Time, slot int) *stream {
 	return source.video
 }
 
-// letBackstage has the listener's view of backstage begin at a time, and not at an older keyframe that we hold.
-func (c *conn) letBackstage(since clock.Time) {
-	for i, source := range c.room.spec.seats {
-		if slot, ok := room.SlotOfSeat(c.seat, i); ok && source.Backstage {
-			c.downlink.videos[slot].suspend(since)
+// letBackstage starts the listener's video of those backstage at a keyframe from after since, and not at an older one that we hold.
+func (l *listener) letBackstage(since clock.Time) {
+	for i, source := range l.room.spec.seats {
+		if slot, ok := room.SlotOfSeat(l.seat, i); ok && source.Backstage {
+			l.videos[slot].suspend(since)
 		}
 	}
 }
 
-// takes reports whether a run of the other relay's is for the seat's listeners. Either relay may be the later to hear of a change.
-// If the other has missed a mute and its unmute, only what is sure to have been captured since then is.
+// takes reports whether the seat's listeners may get a run of packets from the other relay. Either relay may be the later to hear of a
+// change. If the other relay has missed a mute and its unmute, listeners get only what was surely captured after the unmute.
 func (s *seat) takes(run *trunk.Run) bool {
 	if run.Stream.Quarantined() {
 		return false
@@ -114,7 +118,7 @@ func (s *seat) takes(run *trunk.Run) bool {
 func (s *roomState) updateVideo(now clock.Time, i int, next room.Seat) {
 	seat := &s.seats[i]
 	lifted := seat.VideoMuted && !next.VideoMuted && next.Speaker == seat.Speaker
-	counted := seat.videoUnmutes != s.spec.videoUnmutes[i] // We may have missed the mute.
+	counted := seat.videoUnmutes != s.spec.videoUnmutes[i] // The count shows an unmute even if we missed its mute.
 	unmuted := lifted || counted
 	seat.videoUnmutes = s.spec.videoUnmutes[i]
 	restarts := next.Since != seat.Since && (seat.Speaks() || seat.Backstage || seat.Rehearsal)
@@ -138,9 +142,9 @@ func (s *roomState) updateVideo(now clock.Time, i int, next room.Seat) {
 	if next.Speaker == seat.Speaker {
 		seat.videoUnmuted = now
 	}
-	for listener := range s.seats {
-		if slot, ok := room.SlotOfSeat(listener, i); ok && s.seats[listener].conn != nil {
-			s.seats[listener].conn.downlink.videos[slot].suspend(now) // The keyframe that we hold is from before.
+	for other := range s.seats {
+		if slot, ok := room.SlotOfSeat(other, i); ok && s.seats[other].conn != nil {
+			s.seats[other].conn.listener.videos[slot].suspend(now) // The keyframe that we hold is from before.
 		}
 	}
 }

@@ -4,11 +4,10 @@ import (
 	"slices"
 
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/recording/feed"
-	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/node/tariff"
 )
 
-// weigh books the room's work on its loop, in place of what was booked before.
+// weigh books the room's CPU price on its loop, under the name of its primary relay. It replaces the room's earlier booking.
 func (p *heldRoom) weigh(primary string, weight int) {
 	if p.loop.booked[p.primary] -= p.weight; p.loop.booked[p.primary] == 0 {
 		delete(p.loop.booked, p.primary)
@@ -19,28 +18,20 @@ func (p *heldRoom) weigh(primary string, weight int) {
 	}
 }
 
-// weightOf grows as a room's work does: a speaker costs about as much to receive as
-// to send to four others, and a real camera about five times as much as the standard profile.
+// weightOf returns the CPU price of a room with the speakers that it has or expects.
 func weightOf(state ledger.Room) int {
-	n := max(1, state.Seats.Taken(), state.Placement.Booking.Speakers)
-	switch {
-	case state.Placement.Engine == room.Real:
-		return n * (n + 3) * 5
-	case state.Placement.Profile == feed.Thin:
-		return n * (n + 3) / 3
-	}
-	return n * (n + 3)
+	return int(tariff.Of(&state.Placement).Relay(max(1, state.Seats.Taken(), state.Placement.Booking.Speakers)).CPU)
 }
 
 const (
-	// A loop with few rooms spends its time on waking up. So beyond the first few, loops
-	// are taken into use one for each loopWeight, which is about a quarter of a core.
+	// A loop with few rooms spends most of its time on waking up. So beyond the first firstLoops, we use one loop for each loopWeight,
+	// which is about a quarter of a core.
 	firstLoops = 4
-	loopWeight = 2000
+	loopWeight = 180_000
 )
 
-// loopFor returns the loop for one more of a primary's rooms. The loops in use go by the rooms of all primaries,
-// since a death makes this relay forward those that it stands by for, beside its own.
+// loopFor returns the loop for a new room with the given primary relay. The number of loops in use follows from all our rooms, including
+// those for which we are the standby, since a primary's death makes us forward those too.
 func (r *relay) loopFor(primary string) *loop {
 	total := 0
 	for _, l := range r.loops {

@@ -184,7 +184,7 @@ func TestAShortStallIsNotCongestion(t *testing.T) {
 		c.offerFormats(rtc.StockFormats)
 		listener, guests := c.join(clean), []*guest{c.join(clean), c.join(clean), c.join(clean), c.join(clean), c.join(clean)}
 		c.run(5 * time.Second)
-		since, estimate := c.now, &c.relays[primary].core.byAddr[listener.active.addr].downlink.bandwidth
+		since, estimate := c.now, &c.relays[primary].core.byAddr[listener.active.addr].listener.link.Bandwidth
 		stall(c, listener, test.between, test.spans...)
 		least, freeze := estimate.Rate(), time.Duration(0)
 		for range 1500 {

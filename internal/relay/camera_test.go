@@ -248,7 +248,7 @@ func (c *cell) longestFreeze(frames []mark, since clock.Time) (longest time.Dura
 
 // aim sets the target of a listener's first slot.
 func (g *guest) aim(target int) {
-	g.active.relay.core.byAddr[g.active.addr].downlink.videos[0].target = target
+	g.active.relay.core.byAddr[g.active.addr].listener.videos[0].target = target
 }
 
 // expectHeight fails unless the last frame that a listener has got of the first seat is recent, and of some layer.

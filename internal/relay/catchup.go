@@ -36,7 +36,7 @@ func (c *core) intake(now clock.Time) (bytes int64) {
 	return bytes
 }
 
-// paceCatchUp sets a far relay's limit by one loop's latest intake, and that of the others.
+// paceCatchUp updates a far relay's rate limit for backlogs. The limit follows the sum of all loops' intakes, of which this loop's is new.
 func (l *loop) paceCatchUp(now clock.Time) {
 	if r := l.relay; r.catchUp != nil {
 		was := l.intake
@@ -45,7 +45,8 @@ func (l *loop) paceCatchUp(now clock.Time) {
 	}
 }
 
-// serveTrunkOverTCP serves a mixer, or the other relay of a pair. Only a mixer is in another region than a far relay.
+// serveTrunkOverTCP serves a mixer, or the other relay of our region. At a far relay only the mixer is in another
+// region, so only its trunk is paced.
 func (r *relay) serveTrunkOverTCP(conn net.Conn) {
 	if r.catchUp != nil && r.isMixer(conn) {
 		conn = pacedConn{conn, r.ctx, r.catchUp}

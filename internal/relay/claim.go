@@ -9,19 +9,20 @@ import (
 	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
-// Two clients with one token may each reach only one of a room's relays. The standby sees that, since it gets a copy of
-// what the primary receives. The two relays then compare their clients, and the older one loses its connection.
+// Two clients with the same token may each reach only one of a room's relays, so that both send in one seat. The standby
+// notices that, since it gets a copy of what the primary receives. The two relays then compare their clients, and the client
+// that began earlier loses its connection.
 
 const (
-	// contestTime is how long a seat must send to both relays before they compare. A move overlaps for less.
+	// contestTime is how long a seat must send to both relays before they compare clients. In an ordinary move, the overlap is shorter.
 	contestTime = 750 * time.Millisecond
 	// claimTimeout bounds one comparison.
 	claimTimeout = 2 * time.Second
-	// rivalTimeout is how long an offer to a new standby waits for the primary's word.
+	// rivalTimeout is how long an offer to a new standby waits for the primary's answer: see learnRival.
 	rivalTimeout = 500 * time.Millisecond
 )
 
-// contests returns a claim for each seat that has sent to both relays for contestTime, and then counts that time anew.
+// contests returns a claim for each seat that has sent to both relays for contestTime, and restarts that seat's timer.
 func (s *roomState) contests(now clock.Time) (claims []trunk.Claim) {
 	for i := range s.seats {
 		seat := &s.seats[i]
@@ -48,7 +49,7 @@ func (s *roomState) rivalOf(who room.Speaker) string {
 	return s.spec.peer
 }
 
-// weighClaim closes a seat's connection if the other relay has a younger client. Otherwise it returns the claim of ours, if there is one.
+// weighClaim closes a seat's connection if the other relay's client began later than ours. If ours began later, it returns our claim.
 func (c *core) weighClaim(now clock.Time, theirs trunk.Claim) (ours trunk.Claim) {
 	s := c.roomsByID[theirs.Room]
 	if s == nil {
@@ -69,7 +70,7 @@ func (c *core) weighClaim(now clock.Time, theirs trunk.Claim) (ours trunk.Claim)
 	return ours
 }
 
-// yieldedTo reports whether the seat has lately gone to a client at the other relay that is younger than this one.
+// yieldedTo reports whether the seat has recently gone to a client at the other relay that began later than the given client.
 func (s *seat) yieldedTo(now clock.Time, client string, began clock.Time) bool {
 	return now.Sub(s.rivalAt) < deliveryLife && s.rival.Speaker == s.Speaker && client != s.rival.Client && began < s.rival.Began
 }
@@ -78,7 +79,7 @@ func (r *relay) weighClaim(ctx context.Context, theirs trunk.Claim) (trunk.Claim
 	return ask(ctx, r.home(theirs.Room), func(now clock.Time, c *core) trunk.Claim { return c.weighClaim(now, theirs) })
 }
 
-// claim compares our client with that of the relay at addr. If that fails, the contest lasts and brings another.
+// claim compares our client with that of the relay at addr. If the request fails, the seat stays contested, and another claim follows.
 func (r *relay) claim(addr string, ours trunk.Claim) {
 	ctx, cancel := context.WithTimeout(r.ctx, claimTimeout)
 	defer cancel()
@@ -87,21 +88,21 @@ func (r *relay) claim(addr string, ours trunk.Claim) {
 	}
 }
 
-// learnRival asks the primary who has a seat, before a new standby admits an encoder to it. The encoder
-// hears nobody, so it may have been replaced without noticing. Only the relays of that time know.
+// learnRival asks the primary which client has a seat, before a new standby admits an encoder to that seat. An encoder receives no media,
+// so it may have been replaced without noticing. Only the relays that had the room at that time know.
 func (r *relay) learnRival(ctx context.Context, l *loop, spec *roomSpec, o trunk.Offer) {
 	if !o.Muxed || spec.primary || spec.epoch <= firstEpoch || spec.peer == "" {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, rivalTimeout)
 	defer cancel()
-	oldest := trunk.Claim{Room: o.Room, Speaker: o.Speaker, Client: o.Client} // It displaces nobody.
+	oldest := trunk.Claim{Room: o.Room, Speaker: o.Speaker, Client: o.Client} // With no Began, it displaces nobody.
 	if theirs, err := oldest.Send(ctx, r.node.Mesh.HTTP, spec.peer); err == nil {
 		l.post(func(now clock.Time) { l.core.noteRival(now, theirs) })
 	}
 }
 
-// noteRival has a seat refuse, for a while, any client that is older than the one at the other relay.
+// noteRival makes a seat refuse, for a while, any client that began earlier than the client at the other relay.
 func (c *core) noteRival(now clock.Time, theirs trunk.Claim) {
 	if s := c.roomsByID[theirs.Room]; s != nil {
 		if i, ok := s.seatOf(theirs.Speaker); ok {

@@ -29,7 +29,7 @@ type videoCodecs struct {
 	sends, receives codecSet  // empty for a speaker without a camera, or without video slots
 	preferred       rtc.Codec // the room's, which settles a tie
 	sending         codecSet  // that of their latest keyframe; empty before the first
-	// logged has, by seat, whoever has been logged as unable to decode this speaker.
+	// logged has, by seat, the speaker for whom we have already logged that they cannot decode this one.
 	logged [room.MaxSeats]room.Speaker
 }
 
@@ -56,7 +56,7 @@ func (s *roomState) lacking(sender int, codecs codecSet) (seats []int) {
 	return seats
 }
 
-// receives returns the codecs that a seat's speaker can decode. Of one in another region, only the placement tells.
+// receives returns the codecs that a seat's speaker can decode. For a speaker in another region, only the room's placement says so.
 func (s *roomState) receives(seat int) codecSet {
 	if sole := s.spec.soleCodecs[s.seats[seat].Speaker]; sole != "" {
 		for _, c := range rtc.VideoCodecs {
@@ -80,7 +80,8 @@ func (s *roomState) bestCodec(seat int) rtc.Codec {
 	return best
 }
 
-// chooseCodecs returns a choice for each speaker for whom it matters. In a room of like clients there is none, and it allocates nothing.
+// chooseCodecs returns a codec for each speaker for whom the choice matters. In a room whose clients are all alike there is no such
+// speaker, and it allocates nothing.
 func (s *roomState) chooseCodecs() (choices []room.CodecChoice) {
 	for i := range s.seats {
 		seat := &s.seats[i]

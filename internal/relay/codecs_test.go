@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/relay/downlink"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/wire/trunk"
@@ -59,7 +60,9 @@ func TestASlotStaysDecodableWhenItsSourceChangesCodec(t *testing.T) {
 	sender, able, unable := c.join(clean), c.join(clean), c.join(clean)
 	s := c.relays[primary].core.roomsByID[testRoom]
 	for seat := range 2 {
-		s.seats[seat].conn.formats.Camera, s.seats[seat].conn.formats.SlotVideo = both, both
+		conn := s.seats[seat].conn
+		conn.formats.Camera, conn.formats.SlotVideo = both, both
+		conn.listener.link = downlink.New(&s.core.outbox, conn.listener, &conn.formats)
 		s.noteOffer(seat, &rtc.Offer{Formats: s.seats[seat].conn.formats, PreferredVideo: rtc.VP8})
 	}
 	c.run(time.Second)

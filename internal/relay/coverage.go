@@ -70,12 +70,12 @@ func (s *roomState) peerCoverage() *coverage {
 	return nil
 }
 
-// reassign follows a change of the room's spec, which was from. It starts a coverage for a new peer relay.
-// When an ended room is closed, it covers every source from then on, since no more media can come.
+// reassign updates the coverage after the room's spec has changed. from is the old spec. A new peer relay gets a coverage of its own. Once
+// an ended room keeps only its log, every source counts as covered from then on, since no more media can come.
 func (s *roomState) reassign(now clock.Time, from *roomSpec) {
 	if to := &s.spec; to.peerSource != 0 && s.peerCoverage() == nil {
 		c := coverage{source: to.peerSource}
-		if to.peerSource > to.source || to.epoch == firstEpoch { // It is new, but we may have heard of it late.
+		if to.peerSource > to.source || to.epoch == firstEpoch { // The peer is new, but we may have heard of it late.
 			c.copied.add(0, min(now, max(0, to.peerFrom.Add(-s.core.lead))))
 			c.covered.add(0, now)
 		}
@@ -101,7 +101,8 @@ func (s *roomState) coverEarlierRuns(name string, sources []room.Source) {
 	}
 }
 
-// hasOriginalOf reports whether a run came to this relay first, in this process or in an earlier one whose log is whole.
+// hasOriginalOf reports whether this relay received a run of packets from their speaker, either in this process or in an
+// earlier one whose log is complete.
 func (s *roomState) hasOriginalOf(run trunk.Run) bool {
 	stored := func(c coverage) bool { return c.source == run.Source && c.storedTo != 0 && run.Arrived <= c.storedTo }
 	return run.Source == s.spec.source || slices.ContainsFunc(s.coverage, stored) && s.core.store.LostUpTo() == 0
@@ -111,7 +112,7 @@ func (s *roomState) hasOriginalOf(run trunk.Run) bool {
 func (s *roomState) cover(now clock.Time) {
 	if c, l := s.peerCoverage(), cmp.Or(s.link, s.backupLink); c != nil && l != nil {
 		c.follow(s.linkShown)
-		s.linkShown = l.UpTo().Add(-s.core.lead) // Its packets reach us a step after it shows them as delivered.
+		s.linkShown = l.UpTo().Add(-s.core.lead) // The packets reach this loop a step after the link reports them.
 	}
 	s.coverFar()
 	s.gather(now)
@@ -125,8 +126,8 @@ type gathering struct {
 
 // gather extends the coverage of all other sources for as long as every on-air speaker sends to this relay.
 //
-// A break of up to regroupTime is covered too, since a speaker who had really moved could not be back so soon. A standby also covers
-// the regroupTime before the speakers came, so that the feed goes on if the primary dies while control is down.
+// A break of up to regroupTime is covered too, since a speaker who had really moved could not be back so soon. A standby also covers the
+// regroupTime before the speakers came to it, so that the feed goes on if the primary dies while control is down.
 func (s *roomState) gather(now clock.Time) {
 	g, all := &s.gathering, s.hasAllSpeakers(now)
 	if all && !g.lasts && now.Sub(g.to) > regroupTime {
@@ -176,7 +177,7 @@ func (s *subscription) reportCopies(now clock.Time, to *subscriber) {
 	lead, lost := s.room.core.lead, s.room.core.store.LostUpTo()
 	say := func(kind trunk.Kind, source uint64, had spans, from clock.Time) {
 		upTo := had.reach(from)
-		if lost != 0 && lost > from.Add(lead) { // The source may still have what we have dropped. This takes back any earlier word.
+		if lost != 0 && lost > from.Add(lead) { // The source may still have what we dropped, so retract any earlier report.
 			upTo = min(upTo, from+1)
 		}
 		if upTo != 0 {

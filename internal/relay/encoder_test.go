@@ -54,7 +54,7 @@ func TestAKeyframeIsFoundBehindAnAccessUnitDelimiter(t *testing.T) {
 
 func TestAMixerIsToldWhichPacketsAreAnEncoders(t *testing.T) {
 	c, guests := start(t, clean, clean)
-	c.relays[primary].core.rooms[0].seats[1].conn.downlink.slots = [rtc.Kinds]int{}
+	c.relays[primary].core.rooms[0].seats[1].conn.listener.slots = [rtc.Kinds]int{}
 	marked := map[room.Speaker]bool{}
 	c.relays[primary].mixer(1, c.now).deliver = func(run trunk.Run) { marked[run.Speaker] = run.Encoder }
 	if c.run(time.Second); marked[guests[0].id] || !marked[guests[1].id] {

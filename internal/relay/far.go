@@ -9,9 +9,9 @@ import (
 	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
-// A room has a pair of relays in each region in which it has speakers. Whichever of a pair has listeners follows the relays of the
-// other regions, so a stream crosses to a region once. The mixer reads the far streams from the copies of the room's primary, which
-// passes its progress on. Nobody forwards what they got from another region.
+// A room has a pair of relays in each region in which it has speakers. The relay of a pair that has listeners subscribes to the relays of
+// the other regions, so a stream crosses to each region once. The mixer reads the far streams from the copies at the room's primary, which
+// passes the mixer's progress on to the far relays. No relay forwards to another region what it got from one.
 
 // A farSource is one of the room's relays in another region than ours.
 type farSource struct {
@@ -20,7 +20,7 @@ type farSource struct {
 	from clock.Time // on the room clock, when it was appointed
 }
 
-// A farLink is our subscription at a farSource, and how far that has brought all of its packets.
+// A farLink is our subscription at a farSource, and the times for which that subscription has brought all of the source's packets.
 type farLink struct {
 	farSource
 	coverage
@@ -46,7 +46,7 @@ func (s *roomState) inLeaf() bool { return s.spec.site != "" }
 // logs reports whether we keep another relay's packets until they are saved.
 func (s *roomState) logs(source uint64) bool { return !s.inLeaf() || s.farLink(source) == nil }
 
-// farLink returns that of a source, or nil if the source is in our region.
+// farLink returns our link to a source, or nil if the source is in our region.
 func (s *roomState) farLink(source uint64) *farLink {
 	for _, f := range s.far {
 		if f.id == source {

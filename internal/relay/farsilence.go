@@ -15,7 +15,8 @@ const (
 	farHandshakeTime = 3 * time.Second
 )
 
-// A silenceWatch finds the trunks whose ticks have stopped. It goes by when they change, since they are dated by another clock.
+// A silenceWatch finds the trunks whose watermarks have stopped. The watermarks are from another node's clock, so it looks
+// only at when they last changed.
 type silenceWatch struct {
 	mu     sync.Mutex
 	trunks map[string]lastTick // by the peer's name

@@ -32,7 +32,8 @@ func (r *relay) serveFarTrunk(stream net.Conn) {
 	}
 }
 
-// A farSubscription is a link whose watermarks wait in the inbox with its packets. So UpTo is exact, and no part waits a tick more.
+// A farSubscription is a link whose watermarks pass through the loop's inbox along with its packets. So UpTo never runs ahead of the
+// packets, and no part waits for an extra tick.
 type farSubscription struct {
 	*trunk.Subscription
 	taken clock.Time

@@ -11,8 +11,11 @@ import (
 )
 
 // withoutRTCP returns a cell and its second guest, who only answers ICE checks.
-func withoutRTCP(t *testing.T, encoder bool, link wire) (*cell, *guest) {
+func withoutRTCP(t *testing.T, encoder bool, link wire, setups ...func(*cell)) (*cell, *guest) {
 	c := newCell(t)
+	for _, setUp := range setups {
+		setUp(c)
+	}
 	if c.join(clean); encoder {
 		c.offer = func() *rtc.Offer { return &rtc.Offer{Formats: rtc.SpeakerFormats} }
 	}

@@ -19,7 +19,9 @@ func restartWithABacklog(t *testing.T, started func(*cell), midway ...func(*cell
 	until := c.now.Add(-600 * ms)
 	for i, r := range c.relays {
 		r.epoch++
-		r.restart()
+		if r.restart(); !r.diskHangs {
+			r.core.store.Work() // The last seconds of its own source were only in the tail.
+		}
 		before[i] = bytesIn(r.dir)
 	}
 	started(c)

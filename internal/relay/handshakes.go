@@ -23,9 +23,9 @@ const (
 	maxEarly = 256
 )
 
-// A handshakeQueue holds the connections whose ClientHello has arrived, or is ours to send, until the loop can afford
-// their handshakes. Waiting here costs a speaker no signaling, and any DTLS client does it by itself,
-// so the pace and the order hold even if every speaker connects at once.
+// A handshakeQueue holds the connections that are ready for their DTLS handshake, until the loop can afford it. Waiting
+// here needs no signaling, since any DTLS client retransmits by itself. So the pace and the order of handshakes hold even
+// if every speaker connects at once.
 type handshakeQueue struct {
 	waiting []*conn
 	budget  tokenBucket
@@ -51,10 +51,10 @@ func (c *conn) receiveDTLS(now clock.Time, d rtc.Datagram) count {
 	return countReceived
 }
 
-// keepEarly keeps a datagram that came before the keys, to be read when they do.
+// keepEarly keeps an SRTP datagram that came before our handshake finished, to be read once we have the keys.
 //
-// The passive end of DTLS finishes first, and its media follows its last flight at once. That is its
-// first keyframe, and an encoder that ignores keyframe requests would not send another for seconds.
+// The passive end of DTLS finishes first, and sends media right after its last flight. That media is its first keyframe, and an encoder
+// that ignores keyframe requests would not send another for seconds.
 func (c *conn) keepEarly(d rtc.Datagram) count {
 	if !c.passive || c.handshake == nil || len(c.early) == maxEarly {
 		return countGarbage
@@ -71,8 +71,8 @@ func (c *conn) queueHandshake(now clock.Time) {
 	}
 }
 
-// logFailure logs why a connection did not come up. Our clients tell their users, and fail by the thousand when
-// a network does. An encoder seldom shows a reason, so for one it is a warning.
+// logFailure logs why a connection did not come up. Our own clients tell their users, and fail by the thousand when a network does. An
+// encoder seldom shows its user a reason, so only an encoder's failure is a warning.
 func (c *conn) logFailure(reason error) {
 	level := slog.LevelDebug
 	if c.sendOnly() {
@@ -153,7 +153,7 @@ func (c *core) startHandshakes(now clock.Time) {
 			conn.handshake.Feed(datagram)
 		}
 		conn.hello = nil
-		c.pools.Gauge.Exclude(setupTime)
+		c.pools.Gauge.CreditSetup(conn.setupTime())
 		started++
 	}
 	q.waiting = slices.Delete(q.waiting, 0, started)
@@ -167,9 +167,10 @@ func (c *conn) priority() int {
 	return len(c.room.seats) + c.rank
 }
 
-// dismiss closes a connection, if there is one, and tells it so if it is an encoder's. OBS then posts a new offer.
-// That is why one which a later client has replaced is only closed: the two would take the seat from each other for ever.
-// A peer that answers no ICE checks reads nothing after its handshake. FFmpeg would hang on the alert, and gives up by itself.
+// dismiss closes a connection, which may be nil. An encoder is also sent a close_notify, upon which OBS posts a new offer. So an encoder
+// that a later client has replaced must be closed and not dismissed, or the two would take the seat from each other for ever.
+// A peer that answers no ICE checks gets no alert either, since it reads nothing after its handshake. FFmpeg would hang on the
+// alert, and gives up by itself.
 func (c *core) dismiss(conn *conn) {
 	if c.close(conn); conn != nil && conn.hangUp != nil && conn.checkedAt != 0 {
 		conn.hangUp()

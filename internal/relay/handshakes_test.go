@@ -23,6 +23,7 @@ type storm struct {
 	fed     int
 }
 
+func (s *storm) readClock() clock.Time                                { return s.now }
 func (s *storm) late() bool                                           { return false }
 func (s *storm) write([]rtc.Datagram)                                 {}
 func (s *storm) follow(string, room.ID, trunk.Scope, clock.Time) link { return nil }

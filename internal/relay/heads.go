@@ -19,11 +19,11 @@ import (
 	"kiteline.dev/kiteline/internal/wire/addendum"
 )
 
-// A mixer tells the relays that it reads what is committed. For the rooms that a relay has lost, and for those in its
-// store of which no mixer tells it, it reads the heads itself. What a feed has passed without saving, it hands in to a store.
+// A mixer tells the relays to which it subscribes what it has committed. A relay reads the heads itself for the rooms that it has lost, and
+// for the rooms in its packet log that no mixer reports on. It uploads to a store node any packets that a feed has passed without saving.
 
 const (
-	// headsEvery is how often it does either, and how often it reads who is on air in a room of which it holds unsaved media.
+	// headsEvery is how often the relay reads those heads, looks for packets to upload, and reads the air logs of rooms with unsaved media.
 	headsEvery = time.Second
 	// uploadTimeout is how long a store may take over an upload before another is tried.
 	uploadTimeout = 10 * time.Second
@@ -43,7 +43,7 @@ func (r *relay) roomsThat(are func(*heldRoom) bool) (ids []room.ID) {
 	return ids
 }
 
-// adoptStoredLogs takes up the rooms that an earlier process has left in the store. No mixer may be answered before that.
+// adoptStoredLogs takes up the rooms that an earlier process has left in the packet log. It must finish before any mixer is answered.
 func (r *relay) adoptStoredLogs() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -98,16 +98,17 @@ func (r *relay) followHead(id room.ID, head *ledger.Head) {
 	}
 }
 
-// attest reads the seats of the rooms whose commits are late. The mirror would not do, since nothing says how far behind that is.
+// attest reads from the ledger the air logs of the rooms whose commits are late. The mirror would not do, since
+// nothing says how far behind it is.
 func (r *relay) attest() {
 	for clock.Sleep(r.ctx, headsEvery) {
-		// Without the ledger the last word stands.
+		// If the ledger is out of reach, the air logs that we last read stay.
 		logs, _ := ledger.ReadAirLogs(r.ctx, r.node.Ledger, r.store.Owing(), r.node.Clock.Now())
 		r.store.Attest(logs)
 	}
 }
 
-// handIn makes one upload at a time, and rests for as long as each took.
+// handIn uploads late packets to the store nodes, one upload at a time. After each it rests for as long as the upload took.
 func (r *relay) handIn() {
 	warn := rate.Sometimes{Interval: retry.LogInterval}
 	for rest, rooms := headsEvery, addendum.MaxRooms; clock.Sleep(r.ctx, rest); {

@@ -68,7 +68,7 @@ func TestAHoleThatIsNeverFilledCostsOneKeyframe(t *testing.T) {
 		since := c.now
 		c.run(time.Second)
 		c.expectAll(since, 200*ms, guests...)
-		slot := &listener.active.relay.core.byAddr[listener.active.addr].downlink.videos[0]
+		slot := &listener.active.relay.core.byAddr[listener.active.addr].listener.videos[0]
 		if n := gaps(listener.video()); n != 1 || len(speaker.keyRequests) != 1 || slot.firstHole != 0 {
 			t.Errorf("at the %s: %d gaps, %d keyframe requests, and the slot waits for %d",
 				relayNames[relay], n, len(speaker.keyRequests), slot.firstHole)
@@ -165,7 +165,7 @@ func TestRunsOfLossDoNotTakeEveryCopy(t *testing.T) {
 	link := lossy
 	link.run = 3
 	c, guests := startStock(t, rtc.StockFormats, link, link, link, link)
-	c.relays[primary].core.tick = longTick
+	c.relays[primary].core.pace = load(0.7).pace()
 	since := c.now
 	c.run(40 * time.Second)
 	if delays := videoDelays(guests, since, c.now.Add(-time.Second)); delays[len(delays)*99/100] > 350*ms {

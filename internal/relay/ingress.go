@@ -43,6 +43,15 @@ func (c *conn) readVideo(now clock.Time, p *rtc.Packet, packet *trunk.Packet) (l
 	return lead
 }
 
+// StoredPayload is for the FEC of video that has one layer: see [rtc.Archive].
+func (c *conn) StoredPayload(seq rtc.Seq) []byte {
+	var p trunk.Packet
+	if c.stream != nil && c.stream.first.get(int64(seq), &p) {
+		return p.Payload
+	}
+	return nil
+}
+
 // reportBFrames reports video with B-frames while another speaker gets it. We forward them, but Chromium's WebRTC discards them.
 func (c *conn) reportBFrames(now clock.Time) {
 	if !c.ingresses[0].HasBFrames() || now.Sub(c.rtpAt) > videoPause {

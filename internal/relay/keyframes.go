@@ -20,9 +20,10 @@ const (
 	requestPace  = 5 * time.Millisecond
 	requestBurst = 50 * requestPace
 
-	// requestJitter is the delay past the least RTT from which a round trip has met a queue. It is over the jitter of a poor link, both ways.
+	// A round trip has met a queue if it takes requestJitter longer than the least RTT. That is more than a poor
+	// link's jitter in both directions.
 	requestJitter = 200 * time.Millisecond
-	// probeEvery spaces the round trips that look for a request which may still be in a queue.
+	// probeEvery spaces the round trips by which we learn that a keyframe request is no longer in a queue: see awaitRequest.
 	probeEvery = 200 * time.Millisecond
 
 	// A layer that has yielded no decodable frame for this long needs a keyframe: soon if
@@ -43,8 +44,8 @@ type keyframeDemand struct {
 	asked  clock.Time // the last request, to the speaker or to the other relay
 }
 
-// observe notes a video packet. If showing, the layer has had a keyframe and is of the stream
-// that listeners get, and if grew, the packet completed a frame.
+// observe notes a video packet. showing says that the layer has had a keyframe, and belongs to the stream that listeners get. grew says
+// that the packet has completed a frame.
 func (d *keyframeDemand) observe(now clock.Time, p *trunk.Packet, showing, grew bool) {
 	if p.Key || showing && grew || now.Sub(d.heard) > videoPause {
 		d.useful = now
@@ -61,7 +62,8 @@ func (d *keyframeDemand) pending(now clock.Time) bool {
 	return d.wanted && now.Sub(max(d.heard, d.missed)) <= videoPause
 }
 
-// refreshScreen wants a keyframe of a stream that shows a screen, even if that has sent no video for long, or none since an unmute.
+// refreshScreen asks for a keyframe of a shared screen. A still screen may have sent no video for a long time, or none since an
+// unmute, so it need not be running.
 func (s *seat) refreshScreen(now clock.Time, st *stream) {
 	c := s.conn
 	sendsBothKinds := c != nil && c.stream == st && len(c.receivers) == rtc.Kinds
@@ -75,12 +77,12 @@ func (s *seat) refreshScreen(now clock.Time, st *stream) {
 	}
 }
 
-// A requestLimit keeps a speaker to three keyframe requests in any 3 s, from both of
-// their relays together, with no message between the relays.
+// A requestLimit keeps a speaker to three keyframe requests in any 3 s, from both of their relays together,
+// with no message between the relays.
 //
-// A relay may always ask again after twice requestSpacing. It may ask sooner only if the speaker has been sending to it, without a
-// break, for a whole requestSpacing since its last request. Four requests in 3 s would thus need two from each relay, and one such
-// stay at each. A speaker sends to one relay at a time, so the two stays cannot overlap, and together they take 3.1 s.
+// A stay is a time in which the speaker sends to one relay without a break. A relay may always ask again after twice requestSpacing. It may
+// ask sooner only if a stay has lasted a whole requestSpacing since its last request. So four requests in 3 s would need two from each
+// relay, and one such stay at each. A speaker sends to one relay at a time, so the two stays cannot overlap, and together they take 3.1 s.
 type requestLimit struct {
 	asked   clock.Time // our last request
 	arrived clock.Time // the start of the speaker's present stay
@@ -159,9 +161,9 @@ func (c *conn) requestKeyframe(now clock.Time) {
 	c.sendFIR(now)
 }
 
-// awaitRequest reports whether our last keyframe request may still be in a queue on the path. The next could catch up with it there, and
-// reach the speaker too soon after it. Any later round trip proves that it has left the queue, so awaitRequest starts one if the regular
-// reports have not. A sender that completes no round trips is not waited for.
+// awaitRequest reports whether our last keyframe request may still be in a queue on the path. The next request could catch up with it
+// there, and reach the speaker too soon. Any later round trip proves that the request has left the queue, so awaitRequest starts one if the
+// regular reports have not. We do not wait for a sender that completes no round trips.
 func (c *conn) awaitRequest(now clock.Time) bool {
 	if c.requested == 0 || !c.answers {
 		return false
@@ -173,7 +175,7 @@ func (c *conn) awaitRequest(now clock.Time) bool {
 	if now.Sub(c.requested) >= requestSpacing/2 && now.Sub(c.reports.probe) >= probeEvery {
 		c.reports.probe = now
 		c.sendCheck(now)
-		c.sendQueued(now, c.downlink.appendReports(now, c.core().feedback[:0]))
+		c.sendQueued(now, c.listener.appendReports(now, c.core().feedback[:0]))
 	}
 	return true
 }
@@ -190,9 +192,9 @@ func (c *conn) confirmRequest(sent clock.Time, rtt time.Duration) {
 	}
 }
 
-// sendFIR spreads a FIR's copies over one RTT, so that a short burst of loss does not take them all.
-// The speaker must get them within two. Copies can only leave with a tick, so each takes the last
-// tick that is sure to come before it is due, and one that has missed the RTT is not sent.
+// sendFIR spreads a FIR's copies over one RTT, so that a short burst of loss does not take them all. The speaker must get them
+// within two RTTs. Copies can leave only with a tick, so each takes the last tick that is sure to come before it is due. A copy
+// that has missed the RTT is not sent.
 func (c *conn) sendFIR(now clock.Time) {
 	for f := &c.fir; f.unsent > 0; f.unsent-- {
 		rtt, elapsed := c.path.least, now.Sub(f.began)

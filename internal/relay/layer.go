@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kiteline.dev/kiteline/internal/relay/downlink"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/rtc/capture"
@@ -13,23 +14,22 @@ import (
 )
 
 const (
-	// encoderReach is how long an encoder's last keyframe is kept for a new mixer, since it may send none on request.
-	// It is x264's default of 250 frames at 25 a second, and a replay.
+	// encoderReach is how long an encoder's last keyframe is kept for a new mixer, since an encoder may ignore keyframe requests. It is
+	// x264's default GOP of 250 frames at 25 a second, plus the length of a replay.
 	encoderReach = 10*time.Second + packetlog.Window
 	// maxKeyframes bounds the list of a layer's keyframes. The oldest is forgotten.
 	maxKeyframes = 32
-	// A keyframe is known by its SPS. Up to maxLeadIn packets of the frame may precede that, and the first
-	// that overtakes it is among the next maxOvertaking.
+	// We recognize a keyframe by its SPS. Up to maxLeadIn packets of the frame may precede the SPS. The first packet that overtakes the SPS
+	// is among the next maxOvertaking.
 	maxLeadIn, maxOvertaking = 4, 64
 
-	// skipAfter is how old a layer's last whole frame must be before we give up a gap
-	// for a later keyframe.
+	// skipAfter is how old a layer's last whole frame must be before we stop waiting for a missing packet, and skip to a later keyframe.
 	skipAfter = packetlog.RepairTime
 
 	// bitrateWindow is the time constant of a layer's bitrate. It is one usual GOP, so that keyframes average out.
 	bitrateWindow = 2 * time.Second
 	// udpOverhead is what UDP and IPv4 add to each datagram, in bytes. With RTP and SRTP, a payload gains wireOverhead.
-	udpOverhead  = 28
+	udpOverhead  = downlink.UDPOverhead
 	wireOverhead = rtc.Overhead + rtc.CSRCSize + udpOverhead
 )
 
@@ -45,7 +45,7 @@ type layer struct {
 
 	keyframes []keyframe // in order of sequence number
 
-	// What a choice among layers goes by. For simulcast that comes from the other relay, that relay reports these.
+	// The choice among layers uses the next fields. For simulcast that comes from the other relay, that relay reports them.
 	bitrate int         // in bits a second on the wire; a stopped layer keeps its last
 	size    image.Point // of the last keyframe; known only for simulcast
 	stopped bool
@@ -61,12 +61,12 @@ type keyframe struct {
 	from    packetlog.Position // no packet that is needed to decode from this frame on lies earlier in the history
 }
 
-// A chain is the frames that can be decoded from what we hold.
+// A chain is a layer's unbroken run of whole frames from a keyframe on, which is what can be decoded from the packets that we hold.
 type chain struct {
 	open    bool       // a keyframe has come
-	start   int64      // no packet is missing from here
-	end     int64      // to here, where the first frame that is not whole begins
-	scanned int64      // and to here, within that frame
+	start   int64      // no packet is missing from start to end
+	end     int64      // where the first incomplete frame begins
+	scanned int64      // no packet of that frame is missing before this
 	capture clock.Time // of the last whole frame
 	// The last whole keyframe runs from key to keyEnd. It is of no use if it is before start.
 	key, keyEnd int64
@@ -98,7 +98,7 @@ func (l *layer) add(now clock.Time, p *trunk.Packet) bool {
 	return true
 }
 
-// firstOfFrame returns the earliest position of any packet of p's frame or a later one. They may have overtaken p.
+// firstOfFrame returns the earliest position in the history of any packet of p's frame or a later one. Such packets may have overtaken p.
 func (l *layer) firstOfFrame(p *trunk.Packet) packetlog.Position {
 	seq, first := p.Seq, *l.entry(p.Seq)
 	for earlier := new(trunk.Packet); l.get(seq-1, earlier) && earlier.Time == p.Time && p.Seq-seq < maxLeadIn; {
@@ -166,8 +166,8 @@ func (l *layer) scan() (grew bool) {
 	return grew
 }
 
-// replayFrom returns where a replay must begin for all that was captured since t to decode. It goes by the keyframes'
-// positions, since the packets of one frame differ in capture time while a new stream's bounds narrow.
+// replayFrom returns where a replay must begin so that all that was captured since t decodes. It uses the keyframes' positions and not a
+// capture time, because the packets of one frame differ in capture time while a new stream's bounds are still narrowing.
 func (l *layer) replayFrom(t clock.Time) packetlog.Position {
 	from := l.history.Seek(t)
 	for _, key := range slices.Backward(l.keyframes) {

@@ -13,8 +13,8 @@ const (
 	// the standard profile, which leaves room for repair and for a browser's keyframes.
 	mediaPacketCost = 2 * time.Millisecond
 	mediaByteCost   = 6 * time.Microsecond
-	// Copies of packets that we have may use one part in copyWeight of that. The rest are dropped free of charge:
-	// a link that holds its packets for a second delivers the answers to a second of our NACKs.
+	// Duplicates of packets that we have may use one part in copyWeight of that rate. Further duplicates are dropped without charge,
+	// because a link that stalls for a second then delivers the answers to a whole second of our NACKs.
 	copyWeight = 4
 	// Audio may come at 125 frames a second, those in RED included, which fits frames of 10 ms. Each costs us a datagram to every listener.
 	audioFrameCost = 8 * time.Millisecond

@@ -45,7 +45,7 @@ func (m *linkMetrics) observe(c *conn) {
 	} else if c.checkedAt != 0 { // An encoder echoes no reports.
 		m.rtt.Observe(c.checkRTT.Seconds())
 	}
-	bandwidth := &c.downlink.bandwidth
+	bandwidth := &c.listener.link.Bandwidth
 	if bandwidth.MeasuresLoss() {
 		m.downlinkLoss.Observe(bandwidth.RandomLoss())
 	}

@@ -9,30 +9,25 @@ import (
 )
 
 // tickLog drives the room's packet log.
-func (s *roomState) tickLog(now clock.Time) {
-	if s.log.Tick(s.moment(now)) {
-		s.keyLog()
-	}
-}
+func (s *roomState) tickLog(now clock.Time) { s.log.Tick(s.moment(now)) }
 
 func (s *roomState) moment(now clock.Time) packetlog.Moment {
 	return packetlog.Moment{Now: now, Lead: s.core.lead, Own: s.spec.source, Ticked: s.core.watermark}
 }
 
-// keyLog wants a keyframe of each layer that is overdue and has none in its history. A browser
-// sends one only on request, and a mixer that is new to the room could decode nothing that comes before it.
-func (s *roomState) keyLog() {
-	for i := range s.seats {
-		if st := s.seats[i].video; st != nil && st.local {
-			for _, l := range st.layers {
-				l.demand.wanted = l.demand.wanted || len(l.keyframes) == 0 && l.running() && !l.history.Unwanted
-			}
-		}
+// keyLog asks for a keyframe of each logged layer before its history drops the last one. A browser sends keyframes only on request. Without
+// a keyframe, a new mixer could not decode a replay, and the video that a stalled link delivers late could not be decoded in its track.
+// A mixer asks sooner for the cameras that it shows, so those cameras send no extra keyframes for this.
+func (s *stream) keyLog(now clock.Time) {
+	for _, l := range s.layers {
+		n := len(l.keyframes)
+		ageing := n == 0 || now.Sub(l.keyframes[n-1].arrived) > max(packetlog.Reach, s.reach)-requestSpacing
+		l.demand.wanted = l.demand.wanted || ageing && l.running() && !l.history.Unwanted && !l.history.OffAir
 	}
 }
 
-// fetchLog gets from the other relay's store what our link to it has not brought: all that is
-// uncommitted if we are new to the room, or what it has missed in a break.
+// fetchLog fetches from the other relay's store what our subscription there has not brought. That is all uncommitted packets if we are new
+// to the room, and otherwise what the subscription missed in a break.
 func (s *roomState) fetchLog() {
 	if s.fetch != nil && s.fetch.UpTo() != 0 {
 		unlink(&s.fetch)

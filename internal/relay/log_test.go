@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -305,10 +306,21 @@ func TestTheLogGetsAKeyframeFromASenderThatMakesNoneUnasked(t *testing.T) {
 	g.keyEvery = 0
 	mixer := c.relays[primary].mixer(1, c.now)
 	c.keepUp(20*time.Second, time.Second, mixer)
-	g.keyRequests = nil
 	died := c.now
-	if c.run(20 * time.Second); len(g.keyRequests) != 1 || g.keyRequests[0].Sub(died) > packetlog.Window {
-		t.Errorf("after the mixer's death at %v, keyframes were requested at %v", died, g.keyRequests)
+	c.run(20 * time.Second)
+	if len(g.keyRequests) < 5 || len(c.guests[0].keyRequests) > 0 {
+		t.Fatalf("it was asked %d times, and a sender that makes its own %d times", len(g.keyRequests), len(c.guests[0].keyRequests))
+	}
+	for i, asked := range g.keyRequests[1:] {
+		if gap := asked.Sub(g.keyRequests[i]); gap < 6*time.Second || gap > packetlog.Reach-time.Second {
+			t.Errorf("a keyframe was requested %v after the last", gap)
+		}
+	}
+	successor := c.relays[primary].mixer(2, died)
+	if successor.catchUp(); !slices.ContainsFunc(successor.got, func(p receivedPacket) bool {
+		return p.Speaker == g.id && p.NAL == nalKey && p.Captured < died
+	}) {
+		t.Error("the replay has no keyframe from before the mixer's death")
 	}
 }
 

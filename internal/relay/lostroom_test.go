@@ -80,7 +80,7 @@ func TestWhatWaitsAsARelayLetsItsRoomGoOutlivesTheProcess(t *testing.T) {
 	mixer.expectSaved(g, false, unmuted, left)
 }
 
-// An encoder's last 30 s wait in its queue. Only what may follow an unmute that the relay has missed belongs in the quarantine.
+// Only what may follow an unmute that the relay has missed belongs in the quarantine.
 func TestARelayThatStopsHearingOfItsRoomQuarantinesNoMutedSpeechFromLongBefore(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]struct {
@@ -88,7 +88,12 @@ func TestARelayThatStopsHearingOfItsRoomQuarantinesNoMutedSpeechFromLongBefore(t
 		reach time.Duration
 	}{
 		"is cut off": {(*cell).loseTouch, 3500 * ms},
-		"lets it go": {func(c *cell) { c.relays[primary].core.carry(c.now, roomSpec{room: testRoom, logOnly: true}) }, 600 * ms},
+		"lets it go": {func(c *cell) {
+			c.relays[primary].epoch = 0
+			c.announce()
+			c.run(room.MoveTime)
+			c.relays[primary].core.carry(c.now, roomSpec{room: testRoom, logOnly: true})
+		}, 600 * ms},
 	} {
 		c, g := senders["WHIP"](t)
 		c.change(room.Mute, g.id)

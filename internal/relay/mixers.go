@@ -8,10 +8,10 @@ import (
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
-// A mixer that has not heard of a revocation composes parts that the ledger will refuse, and with them goes the speech of all the
-// room. So both of a room's relays, since either may die, tell its mixer of every change of seats, in case that is cut off from control.
+// A mixer that has not heard of a revocation composes parts that cannot be committed, which holds up the whole room's feed. The mixer may
+// be cut off from control, so the relays also tell it of every change of seats. Both relays do, since either may die.
 
-// A layout is what of the seats decides a room's feed.
+// A layout is the part of the seats that decides what a room's feed shows.
 type layout struct {
 	seats     [room.MaxSeats]room.Seat
 	spotlight room.Speaker
@@ -21,7 +21,7 @@ type layout struct {
 
 func layoutOf(s *room.Seats) layout { return layout{s.Seat, s.Spotlight, s.Rehearsal, s.Ended} }
 
-// toldSeats are what a mixer has been told of, or is being told of until stop is called.
+// toldSeats is the layout that we last sent a mixer. The sending is retried until it succeeds, or stop is called.
 type toldSeats struct {
 	mixer  room.Assignment
 	layout layout
@@ -37,7 +37,7 @@ func (r *relay) tellMixer(told *toldSeats, state ledger.Room) {
 	if was.stop != nil {
 		was.stop()
 	}
-	// A mixer that knows of its assignment knows of the seats before that.
+	// A mixer that has heard of its assignment has also heard of the seats from before that.
 	if mixer.Vacant() || mixer.Epoch == state.Placement.Version && state.SeatsRev <= state.PlacementRev {
 		return
 	}

@@ -47,6 +47,42 @@ func TestNoNACKMakesTheRelayReuseANonce(t *testing.T) {
 	}
 }
 
+// A busy loop keeps requests until a room's tick, and a late one withholds video. Here the pace changes all the time, the links narrow,
+// and NACKs come in runs that are longer than a batch of requests.
+func TestNoPaceMakesTheRelayReuseANonce(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			formats := rtc.StockFormats
+			if seed%2 == 0 {
+				formats.SlotVideo[rtc.H264].RTX = 0
+			}
+			if seed%4 < 2 {
+				formats.SlotRED, formats.SlotTransportCC = [rtc.Codecs]uint8{}, [rtc.Kinds]uint8{}
+			}
+			c, guests := startStock(t, formats, lossy, lossy, lossy)
+			c.random = rand.New(rand.NewPCG(seed, 4))
+			for range 20 {
+				g := guests[1+c.random.IntN(2)]
+				g.variable, guests[0].down.kbps = c.random.IntN(2) == 0, 500*c.random.IntN(3)
+				c.upset(g)
+				for range 12 {
+					for _, r := range c.relays {
+						r.core.pace, r.punctual = load(c.random.Float64()).pace(), min(0, c.random.IntN(8)-6)
+					}
+					for range 1 << c.random.IntN(8) {
+						guests[c.random.IntN(len(guests))].nackAtRandom()
+					}
+					c.run(50 * ms)
+				}
+			}
+			if n := c.relays[primary].core.counts[countRetransmitted]; n < 300 {
+				t.Errorf("only %d packets were retransmitted", n)
+			}
+		})
+	}
+}
+
 // upset does one thing, drawn at random, to a guest.
 func (c *cell) upset(g *guest) {
 	switch c.random.IntN(4) {
@@ -111,5 +147,27 @@ func TestREDCarriesNoAudioFromAMuteIntoTheUnmute(t *testing.T) {
 	}
 	if heard < len(muted)/4 || len(mixer.got) == 0 {
 		t.Errorf("the listener got only %d packets of %d, and the mixer %d", heard, len(muted), len(mixer.got))
+	}
+}
+
+// A slot's ring of records grows with its source's bitrate. The test has it grow at every tick, and so also between the filling
+// of a hole and the sealing of that packet. A test guest fails if a retransmission differs from its original.
+func TestAFilledHoleIsRetransmittedAlikeThoughItsRingGrows(t *testing.T) {
+	formats := rtc.StockFormats
+	formats.SlotVideo[rtc.H264].RTX = 0
+	c, guests := startStock(t, formats, lossy, lossy)
+	core := c.relays[primary].core
+	slot, resent := &core.byAddr[guests[0].active.addr].listener.videos[0], core.counts[countRetransmitted]
+	for range 20 * time.Second / ms {
+		if ring := slot.sent; slot.from != nil && len(ring) == len(slot.from.index)/2 {
+			slot.sent = make([]sentPacket, len(ring)/2)
+			for seq := max(1, slot.newest+1-rtc.Seq(len(slot.sent))); seq <= slot.newest; seq++ {
+				*slot.record(seq) = ring[int(seq)%len(ring)]
+			}
+		}
+		c.run(ms)
+	}
+	if core.counts[countRetransmitted] == resent {
+		t.Error("nothing was retransmitted")
 	}
 }

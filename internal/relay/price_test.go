@@ -99,11 +99,11 @@ func (m *roomMeter) add(seed uint64, speakers int, layers []encoding) {
 		c.joinWithCamera(lossy, layers...).frame = c.random.IntN(60)
 	}
 	r, mixer := c.relays[primary], newSubscriber(m)
-	r.dead, r.core.tick = true, longTick // The cell leaves a dead relay alone.
+	r.dead, r.core.pace = true, load(0.6).pace() // The cell leaves a dead relay alone.
 	r.spy = func(e *end, data []byte) {
 		m.arrived[c] = append(m.arrived[c], arrival{e.addr, data, c.now.Sub(epoch)})
 	}
-	r.core.outbox.write = func(datagrams []rtc.Datagram) { m.write(r, datagrams) }
+	r.core.outbox.Write = func(datagrams []rtc.Datagram) { m.write(r, datagrams) }
 	wants := trunk.Wants(slices.Repeat([]trunk.Want{tileFor(middle)[0]}, len(trunk.Wants{})))
 	r.core.attach(mixer)
 	r.core.request(c.now, mixer, trunk.Request{Verb: trunk.Subscribe, Room: testRoom, Wants: wants})

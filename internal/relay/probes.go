@@ -7,7 +7,8 @@ import (
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
-// Anybody may send a probe, under any address. So a loop answers at most 5,000 a second, and none in a cell without far relays.
+// A client finds its nearest site by probing relays with STUN. Anybody may send a probe, from any forged address. So a loop answers at most
+// 5,000 a second, and none in a cell without far relays.
 const (
 	probePace  = 200 * time.Microsecond
 	probeBurst = 500 * probePace
@@ -22,6 +23,6 @@ func (c *core) answerProbe(now clock.Time, d rtc.Datagram) count {
 	if !ok {
 		return countGarbage
 	}
-	c.outbox.send(d.Addr, answer)
+	c.outbox.SendPlain(d.Addr, answer)
 	return countReceived
 }

@@ -7,8 +7,8 @@ import (
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
-// replySources holds, for each address of a speaker, the one of ours to which it sends. It is empty unless the relay listens
-// on all of the host's addresses. The kernel would then reply from the route's first address, which ICE and NATs refuse.
+// replySources maps each address of a speaker to the local address to which that speaker sends. It is empty unless the relay listens on all
+// of the host's addresses. The kernel would then reply from the route's first address, which ICE and NATs refuse.
 type replySources map[netip.AddrPort]netip.Addr
 
 // learn takes a datagram that the core has seen. Only a connection's ICE checks count, so its limits bound the map.

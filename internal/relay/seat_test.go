@@ -97,7 +97,7 @@ func TestAFloodOfFramesLeavesNothingInTheSlotsTimestamps(t *testing.T) {
 		}
 		c.run(4 * ms)
 	}
-	slot := &c.relays[primary].core.byAddr[listener.active.addr].downlink.videos[0]
+	slot := &c.relays[primary].core.byAddr[listener.active.addr].listener.videos[0]
 	if ahead := rtc.H264.Time(slot.time).Sub(c.now); ahead > 100*ms {
 		t.Errorf("the slot's timestamps are %v ahead", ahead)
 	}

@@ -10,10 +10,13 @@ import (
 	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
-// A speaker who leaves a connection in a stall sends nothing after their backlog, so only their own clock can date its end.
-// Each relay therefore tells the other whose clock it sees, and when that client's last sender report arrived. A packet's time on
-// that clock would not do for an upper bound: pion dates its reports by the sending, so a report that it writes while it lags makes
-// the next packets seem later than they are. The other relay may be out of reach, so we also ask the speaker for reports.
+// A speaker who leaves a connection during a stall sends nothing after the backlog, so only the sender's own clock can date the backlog's
+// last packets. Each relay therefore tells the other which client it hears, and when that client's last sender report arrived.
+//
+// A packet's time on the sender's clock would not give a safe upper bound. pion dates a report by when it sent its last packet, so a report
+// that it writes while it lags makes the next packets seem newer than they are.
+//
+// The other relay may be out of reach, so we also ask the speaker for sender reports.
 
 // A senderClock is what a connection knows of its sender's clock.
 type senderClock struct {
@@ -22,7 +25,8 @@ type senderClock struct {
 	reportedAt clock.Time
 }
 
-// newSenderClock is for the client that an offer names. Two connections that give no name may be from two devices, and share no clock.
+// newSenderClock returns the senderClock of the client that an offer names. Two connections that give no name may be from two
+// devices, so they share no clock.
 func newSenderClock(client string) senderClock {
 	if client == "" {
 		return senderClock{}
@@ -37,7 +41,7 @@ func (s *senderClock) export(now clock.Time) trunk.SenderClock {
 // is reports whether a client's hash names this clock.
 func (s *senderClock) is(client uint64) bool { return s.client != 0 && s.client == client }
 
-// noteRun gives what a speaker has sent to the other relay to their connections here.
+// noteRun passes the capture bounds of what a speaker has sent to the other relay to that speaker's connections here.
 func (s *roomState) noteRun(now clock.Time, run *trunk.Run) {
 	if run.States || run.Stream.Quarantined() {
 		return
@@ -69,7 +73,7 @@ func (c *conn) noteRun(now clock.Time, run *trunk.Run) {
 			c.queue.PacketElsewhere(now, p.Bounds)
 		}
 		if c.queue.Empty() {
-			break // One tie for each run is enough for a stall that has yet to show.
+			break // While no packet waits, one tie from each run is enough.
 		}
 		if sameClock || c.seated() || p.Capture < c.closing.at {
 			c.queue.Moved(now, p.Bounds)
@@ -80,7 +84,8 @@ func (c *conn) noteRun(now clock.Time, run *trunk.Run) {
 	}
 }
 
-// shareClock gives a packet that goes on air to the earlier connections of the same client. A dead downlink often ends with a new one.
+// shareClock passes the bounds of a forwarded packet to the closing connections of the same client. A client whose downlink has
+// died often makes a new connection.
 func (c *conn) shareClock(now clock.Time, p *trunk.Packet) {
 	for _, earlier := range c.room.closing {
 		if !p.Video && c.client != "" && earlier.client == c.client && earlier.speaker() == c.speaker() {
@@ -89,8 +94,9 @@ func (c *conn) shareClock(now clock.Time, p *trunk.Packet) {
 	}
 }
 
-// askForDates asks a speaker who has left us with packets in doubt for sender reports, behind an ICE check that shows those to be fresh.
-// A closing connection has no other round trips, so it is checked in any case.
+// askForDates requests sender reports from a speaker who has stopped sending while some of their packets still await a verdict. An ICE
+// check goes first, and its answer shows that the reports are fresh. A closing connection gets the check even while it still sends,
+// since it has no other round trips.
 func (c *conn) askForDates(now clock.Time) {
 	idle := now.Sub(c.rtpAt)
 	if !c.queue.InDoubt() || idle > consentLife {
@@ -113,7 +119,8 @@ func (c *conn) askForDates(now clock.Time) {
 	c.sendQueued(now, requests)
 }
 
-// dateByReport takes any sender report. One that follows a round trip, which no media has followed, was in no backlog.
+// dateByReport passes a sender report to the connection's queue. If a round trip has ended since the last media, the report cannot have
+// waited in a backlog, and so ties the sender's clock closely to ours.
 func (c *conn) dateByReport(now clock.Time, ssrc uint32, r rtc.Reading) {
 	if c.queue.Report(now, ssrc, r); r.NTP == 0 {
 		return
@@ -123,7 +130,9 @@ func (c *conn) dateByReport(now clock.Time, ssrc uint32, r rtc.Reading) {
 	}
 	c.clock.reported, c.clock.reportedAt = capture.SenderTimeAt(r.NTP.Time()), now
 	rtt := now.Sub(c.checkedAt)
-	if c.checkedAt.Sub(c.rtpAt) >= capture.MaxFrameGap && rtt <= onair.PromptAge && !c.sendOnly() {
+	// The report may overtake the answer to the check that went with our request. We then rely on the check before that one.
+	if c.checkedAt.Sub(c.rtpAt) >= capture.MaxFrameGap && rtt <= onair.PromptAge+tidyEvery && !c.sendOnly() {
 		c.queue.FreshReport(now, capture.Bounds{Capture: now.Add(-rtt / 2), Error: rtt/2 + captureError, Sender: c.clock.reported})
+		c.settle(now)
 	}
 }

@@ -17,7 +17,7 @@ func TestALoopWithLongStepsIsStillInTime(t *testing.T) {
 	t.Parallel()
 	c, guests := start(t, lossy, lossy, lossy, lossy, lossy, lossy)
 	r := c.relays[primary]
-	r.core.tick = longTick
+	r.core.pace = load(1).pace()
 	c.run(10 * time.Second)
 	r.stepEvery = 3 * stepEvery
 	since := c.now

@@ -24,8 +24,11 @@ type savedShow struct {
 	inTrack, inQuarantine map[frameID]uint8
 }
 
-func newSavedShow(t *testing.T, seed uint64) *savedShow {
-	s := &savedShow{show: newShow(t, seed), inTrack: map[frameID]uint8{}, inQuarantine: map[frameID]uint8{}}
+func newSavedShow(t *testing.T, seed uint64) *savedShow { return newShow(t, seed).saved() }
+
+// saved gives the show its mixer.
+func (played *show) saved() *savedShow {
+	s := &savedShow{show: played, inTrack: map[frameID]uint8{}, inQuarantine: map[frameID]uint8{}}
 	s.keeper.Format = format.Quarantine
 	s.keeper.Seat(s.now.Add(roomLead), new(s.seats))
 	for _, r := range s.relays {

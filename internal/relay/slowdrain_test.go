@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/mixer/leftover"
 	saved "kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/room"
@@ -200,7 +199,9 @@ func spurtInAStall(t *testing.T, firstReport, gap time.Duration) (worst time.Dur
 	g.silent = true
 	run(firstReport)
 	g.reportAudio(g.audioTime())
-	run(4200*ms - firstReport)
+	run(time.Second)
+	g.reportAudio(g.audioTime())
+	run(3200*ms - firstReport)
 	g.move(primary)
 	run(5 * time.Second)
 	for id, captured := range g.captured {
@@ -218,19 +219,21 @@ func spurtInAStall(t *testing.T, firstReport, gap time.Duration) (worst time.Dur
 
 func TestATalkSpurtThatEndsInAStallLiesInItsPlace(t *testing.T) {
 	t.Parallel()
-	for _, firstReport := range []time.Duration{300 * ms, time.Second, 3 * time.Second} {
+	for _, firstReport := range []time.Duration{100 * ms, 300 * ms, time.Second, 3 * time.Second} {
 		if off := spurtInAStall(t, firstReport, 0); off > 100*ms {
 			t.Errorf("with a report after %v, the speech is saved %v off", firstReport, off)
 		}
 	}
 }
 
-// The sender report waits behind the speaker's video, so the mixer has saved the talk spurt before the report arrives.
+// The sender report waits behind the speaker's video, and the mixer must wait for it.
 func TestATalkSpurtThatEndsInAStallLiesInItsPlaceAfterASlowDrain(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "A talk spurt that ends in a stall lies late in its track if the link drains slowly")
-	for _, firstReport := range []time.Duration{300 * ms, time.Second, 3 * time.Second} {
-		off := spurtInAStall(t, firstReport, 6*ms)
-		bug.Measure(fmt.Sprintf("seconds off, with a report after %v", firstReport), off.Seconds(), 0.1, 4.7)
+	for _, gap := range []time.Duration{2 * ms, 6 * ms, 10 * ms} {
+		for _, firstReport := range []time.Duration{300 * ms, time.Second, 3 * time.Second} {
+			if off := spurtInAStall(t, firstReport, gap); off > 100*ms {
+				t.Errorf("with %v between packets and a report after %v, the speech is saved %v off", gap, firstReport, off)
+			}
+		}
 	}
 }

@@ -12,7 +12,7 @@ const longestStop = time.Second
 // stop sends nothing more, so that speakers move to their standby. It logs what they send until they have, and then flushes the logs.
 func (l *loop) stop() {
 	began := l.clock.Now()
-	l.step(began) // It opens the mailbox, which may have seats that were confirmed to control.
+	l.step(began)
 	for now := began; now.Sub(began) < longestStop && l.core.hearsMedia(now); now = l.clock.Now() {
 		datagrams := l.socket.Read(l.batch)
 		if l.salvage(datagrams); len(datagrams) < readBatch {

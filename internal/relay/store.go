@@ -24,7 +24,7 @@ func openStore(n *node.Node, syncMbps int) (store *packetlog.Store, stop func())
 		name, help string
 		of         func(counts) int64
 	}{
-		{"written", "Overdue media that was synced to disk. It grows while commits are late.", func(c counts) int64 { return c.Written }},
+		{"written", "Overdue media that the tail did not cover. It grows while commits are late.", func(c counts) int64 { return c.Written }},
 		{"handed_in", "Media that its feed had passed, and that a store has taken.", func(c counts) int64 { return c.HandedIn }},
 		{"dropped", "Unsaved media for which there was neither memory nor a sound disk.", func(c counts) int64 { return c.Dropped }},
 	} {
@@ -33,6 +33,8 @@ func openStore(n *node.Node, syncMbps int) (store *packetlog.Store, stop func())
 	}
 	options := prometheus.GaugeOpts{Name: "kiteline_relay_log_disk_bytes", Help: "What the packet log takes of the relay's disk."}
 	n.Metrics.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(store.Counts().OnDisk) }))
+	options = prometheus.GaugeOpts{Name: "kiteline_relay_log_memory_bytes", Help: "Overdue media that the packet log holds in memory."}
+	n.Metrics.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(store.Counts().InMemory) }))
 
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})

@@ -19,29 +19,32 @@ type stream struct {
 	id      trunk.Stream
 	speaker room.Speaker
 	seat    uint8
-	local   bool // it came from the speaker, not from the other relay
-	encoder bool // its last packet came here from one
-	ended   bool
-	reach   time.Duration // for which its last keyframe is kept, if that is longer than usual
-	// keptUntil is when its video may be forgotten again. The frames that a stalled link holds need it to decode.
+	reach   time.Duration // how long the last keyframe is kept, if that is longer than usual
+	// keptUntil is the time until which the stream's video must be kept, because the frames that a stalled link holds depend on it.
 	keptUntil clock.Time
-	// endedBackstage says that its speaker was there when it ended.
+	// endedBackstage says that the speaker was backstage when the stream ended.
 	endedBackstage bool
-	// revision changes with the state of any simulcast layer, of which the other relay must then be told.
+	// revision changes with the state of any simulcast layer, so that the other relay is sent the new state.
 	revision uint32
-	// videoPackets counts those that have come, in all layers.
-	videoPackets uint32
-	seatedAt     clock.Time  // see seat
-	clock        senderClock // its connection's, at its last packet
+	seatedAt clock.Time     // see seat
+	log      *packetlog.Log // the room's
 
+	// Each packet uses the fields from local to history. intake.go prefetches them as a range, so keep their order.
+
+	local   bool // the stream comes from the speaker, and not from the other relay
+	encoder bool // the last packet came from an encoder
+	ended   bool
+	// videoPackets counts the video packets that have come, in all layers.
+	videoPackets uint32
+	clock        senderClock // the connection's senderClock, as of the last packet
+	keyed        clock.Time  // the capture time of the latest whole keyframe, in any layer
+	ticked       tickMark
+	layers       []*layer // lowest first
+	audio        track
 	// history holds what every subscriber gets: the audio, and the video too unless that is simulcast.
 	history packetlog.History
-	log     *packetlog.Log // the room's
-	audio   track
-	layers  []*layer   // lowest first
-	keyed   clock.Time // the capture time of the latest whole keyframe, in any layer
 
-	// A stream without simulcast is one block of memory, so that one prefetch brings all of it.
+	// These back the field layers. So a stream without simulcast is one block of memory, and can be prefetched without following a pointer.
 	ranked [trunk.Layers]*layer
 	first  layer
 }
@@ -84,8 +87,8 @@ func (s *stream) layer(id trunk.Layer) *layer {
 	return l
 }
 
-// inherit takes over the simulcast layers of the connection's stream before a mute, which may be nil.
-// Otherwise only a keyframe of each would show which is the lowest.
+// inherit copies the state of the simulcast layers from the connection's stream before a mute, which may be nil. Otherwise we would need a
+// keyframe of each layer to tell which is the lowest.
 func (s *stream) inherit(before *stream) {
 	if before != nil && before.simulcast() {
 		s.setStates(trunk.Run{Records: before.appendStates(nil)})
@@ -162,7 +165,8 @@ func (s *stream) captured() (t clock.Time) {
 	return t
 }
 
-// tidy measures the layers, drops what no replay can need, and reports whether anything is left. The room's mixer has a want of it.
+// tidy measures the layers' bitrates, drops what no replay can need, and reports whether any packet is left. want is what the room's
+// mixer has asked for of this stream.
 func (s *stream) tidy(now clock.Time, want trunk.Want) (holds bool) {
 	for _, l := range s.layers {
 		if s.local || !l.simulcast() {
@@ -179,7 +183,7 @@ func (s *stream) tidy(now clock.Time, want trunk.Want) (holds bool) {
 	return holds || !s.history.Empty()
 }
 
-// histories yields the stream's own, and those of its simulcast layers.
+// histories yields the stream's own history, and those of its simulcast layers.
 func (s *stream) histories(yield func(*packetlog.History) bool) {
 	more := yield(&s.history)
 	for _, l := range s.layers {

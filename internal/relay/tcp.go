@@ -17,11 +17,11 @@ import (
 )
 
 const (
-	// maxBridges bounds a relay's ICE-TCP connections, which take two files and two goroutines
-	// each. A newcomer evicts the one with the least claim, so strangers go before speakers.
+	// maxBridges bounds a relay's ICE-TCP connections, each of which is bridged to a loop's UDP port, and takes two files and two
+	// goroutines. A new connection evicts the one with the least claim, so strangers are evicted before speakers.
 	maxBridges = 2048
-	// maxSeatBridges bounds one speaker's. A browser opens one from each of its addresses, and
-	// keeps those of its last offer until the next has connected.
+	// maxSeatBridges bounds one speaker's ICE-TCP connections. A browser opens one from each of its addresses, and keeps those of its last
+	// offer until the next offer has connected.
 	maxSeatBridges = 2 * maxAddresses
 )
 
@@ -35,7 +35,7 @@ func (l *loop) newCredentials(who seated) rtc.Credentials {
 	return c
 }
 
-// portOf returns where this machine reaches the loop that made a fragment.
+// portOf returns the local address of the loop that made an ICE username fragment.
 func (r *relay) portOf(ufrag string) (netip.AddrPort, bool) {
 	digits, _, _ := strings.Cut(ufrag, "+")
 	lane, err := strconv.Atoi(digits)

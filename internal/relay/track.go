@@ -21,7 +21,7 @@ type track struct {
 	index   []packetlog.Position // a ring; 0 for a packet that has not come
 	newest  int64
 
-	// The ring has taken so many packets since filling began.
+	// added counts the packets that the ring has taken since the time in filling.
 	added   int
 	filling clock.Time
 }
@@ -37,8 +37,9 @@ func (t *track) entry(seq int64) *packetlog.Position {
 	return nil
 }
 
-// add stores p, unless it is a duplicate, and reports whether listeners may get it. One that is too old to tell is stored for
-// the log, and not indexed. So a sequence number never changes its payload, which the encryption of a retransmission relies on.
+// add stores p, unless it is a duplicate, and reports whether listeners may get it. A packet that is too old for the index to
+// show a duplicate is stored for the log only. So a sequence number never changes its payload, which matters because a
+// retransmission reuses its SRTP nonce.
 func (t *track) add(now clock.Time, p *trunk.Packet) bool {
 	size := int64(len(t.index))
 	for seq := max(t.newest, p.Seq-size) + 1; seq <= p.Seq; seq++ {

@@ -27,6 +27,8 @@ const (
 
 // A trunkPipe takes batches from all the loops to the goroutine that writes them.
 type trunkPipe struct {
+	conn       net.Conn
+	wrote      func() // is called after each write
 	full       chan []byte
 	bytes      atomic.Int64
 	writeBegan atomic.Pointer[time.Time] // of the write that is under way, or nil
@@ -35,11 +37,11 @@ type trunkPipe struct {
 	empty [][]byte // The last is taken first, as it is the likeliest to be in the cache.
 }
 
-// needsCPU reports whether the writer has batches to write, and lacks nothing but a turn on the core. One whose
-// write has outlasted a whole step of a late loop is taken to be waiting for its subscriber instead.
+// needsCPU reports whether the writer has batches to write, and waits only for a turn on the core. That is not so if its socket is full, or
+// if a write to a paced trunk has outlasted a whole step of a late loop. The writer is then waiting for its subscriber.
 func (p *trunkPipe) needsCPU() bool {
 	began := p.writeBegan.Load()
-	return p.bytes.Load() > 0 && (began == nil || time.Since(*began) < 2*maxLateness)
+	return p.bytes.Load() > 0 && (began == nil || time.Since(*began) < 2*maxLateness && !mesh.IsFull(p.conn))
 }
 
 func (p *trunkPipe) backlog() int {
@@ -81,12 +83,14 @@ func (p *trunkPipe) trim() {
 	p.empty = nil
 }
 
-func (p *trunkPipe) write(ctx context.Context, conn net.Conn) {
+func (p *trunkPipe) write(ctx context.Context) {
+	conn := p.conn
 	defer conn.Close()
+	var batches [][]byte
 	for trim := time.Tick(trimEvery); ; {
-		var b []byte
 		select {
-		case b = <-p.full:
+		case b := <-p.full:
+			batches = p.gather(append(batches, b))
 		case <-trim:
 			p.trim()
 			continue
@@ -96,21 +100,44 @@ func (p *trunkPipe) write(ctx context.Context, conn net.Conn) {
 		began := time.Now()
 		p.writeBegan.Store(&began)
 		_ = conn.SetWriteDeadline(began.Add(connlimit.WriteTimeout)) // fails only where Write does
-		if err := mesh.Send(conn, b); err != nil {
+		if err := mesh.Send(conn, batches...); err != nil {
 			return
 		}
 		p.writeBegan.Store(nil)
-		p.bytes.Add(-int64(len(b)))
-		p.keep(b)
+		for _, b := range batches {
+			p.bytes.Add(-int64(len(b)))
+			p.keep(b)
+		}
+		batches = slices.Delete(batches, 0, len(batches))
+		p.wrote()
+	}
+}
+
+// gather adds the small batches that wait behind the first, so that a writer which is behind makes fewer system calls.
+func (p *trunkPipe) gather(batches [][]byte) [][]byte {
+	for size := len(batches[0]); size < batchSize && len(p.full) > 0; {
+		b := <-p.full
+		batches, size = append(batches, b), size+len(b)
+	}
+	return batches
+}
+
+// wakeYieldingLoops ends the wait of each loop that is leaving its core to the trunks' writers.
+func (r *relay) wakeYieldingLoops() {
+	for _, l := range r.loops {
+		select {
+		case l.trunkWrote <- struct{}{}:
+		default:
+		}
 	}
 }
 
 // serveTrunk passes a subscriber's requests to the loops that have its rooms.
 func (r *relay) serveTrunk(conn net.Conn) {
-	pipe := &trunkPipe{full: make(chan []byte, maxBatches+2*len(r.loops))}
+	pipe := &trunkPipe{conn: conn, wrote: r.wakeYieldingLoops, full: make(chan []byte, maxBatches+2*len(r.loops))}
 	ctx, stop := context.WithCancel(r.ctx)
 	defer stop()
-	go pipe.write(ctx, conn)
+	go pipe.write(ctx)
 
 	subscribers := map[*loop]*subscriber{}
 	for _, l := range r.loops {

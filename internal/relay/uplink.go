@@ -11,20 +11,20 @@ import (
 // limitCopies is how many times a new limit is sent, arrivalsEvery apart, in case of loss. After that it goes with the receiver reports.
 const limitCopies = 3
 
-// An uplink is the rate control of a browser's video, which we do for it and tell it by REMB.
+// An uplink is the rate control for a browser's video. We estimate the bandwidth, and send the browser a limit by REMB.
 type uplink struct {
 	bwe.Uplink
 	sendClock rtc.SendClock
 
 	told   float64
 	toldAt clock.Time
-	copies int // of told, that are still to be sent
+	copies int // how many copies of told are still to be sent
 }
 
 // congested reports whether the uplink, which may be nil, has a standing queue.
 func (u *uplink) congested() bool { return u != nil && u.Congested() }
 
-// countOther notes a datagram that is not RTP, which takes its share of a narrow link like audio.
+// countOther notes a datagram that is not RTP. Like audio, it takes a share of a narrow link from the video.
 func (u *uplink) countOther(now clock.Time, size int) {
 	if u != nil && u.Started() {
 		u.Count(now, size+udpOverhead, false)
@@ -57,16 +57,24 @@ func (c *conn) losses() (expected, lost int64) {
 	return expected, lost
 }
 
+// arrivalsDue reports whether the speaker is due transport-cc feedback.
+func (c *conn) arrivalsDue(now clock.Time) bool {
+	return c.formats.TransportCC != 0 && now.Sub(c.reports.arrivals) >= c.core().arrivalsInterval()
+}
+
 // appendRateControl appends what the speaker's rate control is due: a limit, or transport-cc feedback.
 func (c *conn) appendRateControl(now clock.Time, b []byte) []byte {
+	u, arrivalsDue := c.uplink, c.arrivalsDue(now)
+	if u == nil && !arrivalsDue {
+		return b
+	}
 	var ssrc uint32
 	for _, receiver := range c.receivers {
 		ssrc = max(ssrc, receiver.SSRC())
 	}
-	if c.formats.TransportCC != 0 && now.Sub(c.reports.arrivals) >= arrivalsEvery {
+	if arrivalsDue {
 		b, c.reports.arrivals = c.arrivals.AppendFeedback(b, rtc.RelaySSRC, ssrc), now
 	}
-	u := c.uplink
 	if u == nil || !u.Started() {
 		return b
 	}

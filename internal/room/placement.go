@@ -68,6 +68,20 @@ type Placement struct {
 	// Successor is the epoch of a standby that was named in order to become the primary.
 	Successor uint64  `json:"successor,omitempty"`
 	Booking   Booking `json:"booking,omitzero"`
+	// ColdStart names the ledger's last cold start that Version allows for. See [Placement.SkipLostVersions].
+	ColdStart int64 `json:"cold_start,omitempty"`
+}
+
+// lostVersions is more than a room gets in the second or two by which a verified ledger can have gone back.
+const lostVersions = 64
+
+// SkipLostVersions moves Version past any that a cold start of the ledger may have lost, unless it has done so for that cold start.
+// Whoever gives a room a new node must call it first. Epochs and the IDs of sources come from Version, and a relay that had a lost
+// source would take the offsets of a new source with the same ID to say that its own packets are saved.
+func (p *Placement) SkipLostVersions(coldStart int64) {
+	if p.ColdStart != coldStart {
+		p.Version, p.ColdStart = p.Version+lostVersions, coldStart
+	}
 }
 
 // FirstHead returns the head of the room's feed before its first part.

@@ -6,7 +6,7 @@ import (
 )
 
 // This file is the one table of who may do what. The order of changes, the API's routes and the RTMP ingest all go by it.
-// docs/security.md has the same table for people, and tests hold the two together.
+// docs/operations/security.md has the same table for people, and tests hold the two together.
 
 // A Rank is what someone is to a room. Each may do all that the ranks below it may.
 type Rank int

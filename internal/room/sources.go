@@ -40,6 +40,14 @@ func (p *Placement) SourceOf(node string, run uint64) uint64 {
 	return 0
 }
 
+// LastDismissal returns when the latest of the listed sources that have been dismissed was, or 0.
+func (p *Placement) LastDismissal() (at clock.Time) {
+	for _, s := range p.Sources {
+		at = max(at, s.To)
+	}
+	return at
+}
+
 // ListSources brings the sources into line with the assignments. Whoever changes a relay's assignment must call it.
 // A relay that is appointed again while it is listed stays the same source.
 func (p *Placement) ListSources(now clock.Time) {

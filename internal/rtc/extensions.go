@@ -39,27 +39,30 @@ func (h *Header) extensionsSize() int {
 	return 4 + 4*int(min(1, h.TransportID)+min(1, h.PlayoutID))
 }
 
-func (h *Header) appendExtensions(dst []byte) []byte {
-	profile, end := uint16(oneByteProfile), len(dst)+h.extensionsSize()
+// putExtensions fills b, which has the extensionsSize. Each bound of the playout delay has 12 bits.
+func (h *Header) putExtensions(b []byte) {
+	seq, playout, words := uint32(h.TransportSeq), uint32(h.Playout.Min)<<12|uint32(h.Playout.Max), uint32(len(b)/4-1)
 	if h.needsTwoByteForm() {
-		profile = twoByteProfile
-	}
-	dst = be.AppendUint16(be.AppendUint16(dst, profile), uint16(h.extensionsSize()/4-1))
-	element := func(id uint8, data ...byte) {
-		switch {
-		case id == 0:
-		case profile == twoByteProfile:
-			dst = append(append(dst, id, byte(len(data))), data...)
-		default:
-			dst = append(append(dst, id<<4|byte(len(data)-1)), data...)
+		be.PutUint32(b, twoByteProfile<<16|words)
+		if b = b[4:]; h.TransportID != 0 {
+			be.PutUint32(b, uint32(h.TransportID)<<24|2<<16|seq)
+			b = b[4:]
 		}
+		if h.PlayoutID != 0 {
+			be.PutUint64(b, uint64(h.PlayoutID)<<56|3<<48|uint64(playout)<<24)
+		}
+		return
 	}
-	element(h.TransportID, byte(h.TransportSeq>>8), byte(h.TransportSeq))
-	element(h.PlayoutID, h.Playout.Min>>4, h.Playout.Min<<4, h.Playout.Max) // Each bound has 12 bits.
-	for len(dst) < end {
-		dst = append(dst, 0)
+	be.PutUint32(b, oneByteProfile<<16|words)
+	transport, delay := uint32(h.TransportID<<4|1)<<16|seq, uint32(h.PlayoutID<<4|2)<<24|playout
+	switch {
+	case h.PlayoutID == 0:
+		be.PutUint32(b[4:], transport<<8)
+	case h.TransportID == 0:
+		be.PutUint32(b[4:], delay)
+	default:
+		be.PutUint64(b[4:], uint64(transport)<<40|uint64(delay)<<8)
 	}
-	return dst
 }
 
 // Extension returns the header extension with the given id, or nil (RFC 8285).

@@ -2,7 +2,6 @@ package rtc
 
 import (
 	"crypto/subtle"
-	"math/bits"
 	"slices"
 )
 
@@ -90,106 +89,4 @@ func foldHeader(fec, header []byte, length int) {
 	copy(head[:], header)
 	be.PutUint16(head[2:], uint16(length))
 	be.PutUint64(fec, be.Uint64(fec)^be.Uint64(head[:]))
-}
-
-// A recovery decodes FlexFEC. Jitter may bring an FEC packet before the packets that it protects, so it keeps the
-// last few of both.
-type recovery struct {
-	media      [16]kept // by sequence number
-	fecPackets [4]kept  // in the layout of RFC 8627; enough for a keyframe and the frame after it
-	turn       int      // the index of the newest in fecPackets
-	scratch    []byte
-}
-
-type kept struct {
-	seq   Seq // of an FEC packet: the first that it protects
-	bytes []byte
-}
-
-func (r *recovery) slot(seq Seq) *kept { return &r.media[uint64(seq)%uint64(len(r.media))] }
-
-// addMedia keeps a copy of p, in which the header extension transportID is zeroed.
-func (r *recovery) addMedia(p Packet, transportID uint8) {
-	if k := r.slot(p.Seq); p.Seq >= k.seq {
-		k.seq, k.bytes = p.Seq, append(k.bytes[:0], p.raw...)
-		clear(Packet{raw: k.bytes}.Extension(transportID))
-	}
-}
-
-// addFEC keeps an FEC payload whose packets have sequence numbers near the given one. It ignores the forms that
-// neither our speakers nor our relays send: retransmissions, fixed masks, long masks and several SSRCs.
-func (r *recovery) addFEC(payload []byte, draft bool, near Seq) {
-	rest := foldedBytes
-	if draft {
-		rest += draftExtra
-	}
-	unusable := len(payload) < rest+4 || payload[0]>>6 != 0
-	if unusable || (payload[rest+2]&lastMaskBit != 0) != draft || draft && payload[foldedBytes] != 1 {
-		return
-	}
-	r.turn = (r.turn + 1) % len(r.fecPackets)
-	k := &r.fecPackets[r.turn]
-	k.seq, k.bytes = near.Widen(be.Uint16(payload[rest:])), append(append(k.bytes[:0], payload[:foldedBytes]...), payload[rest:]...)
-	k.bytes[10] &^= lastMaskBit
-}
-
-// rebuild returns a packet that is the only one missing of some FEC packet's group.
-func (r *recovery) rebuild(ssrc uint32) (Packet, bool) {
-	for i := range r.fecPackets {
-		fec := &r.fecPackets[i]
-		if len(fec.bytes) == 0 {
-			continue
-		}
-		lacking := r.lacking(fec)
-		if bits.OnesCount16(lacking) > 1 {
-			continue
-		}
-		payload := fec.bytes
-		fec.bytes = payload[:0] // It is used up, or was not needed.
-		if lacking == 0 {
-			continue
-		}
-		lost := fec.seq + Seq(bits.LeadingZeros16(lacking)-1)
-		if p, ok := r.solve(payload, fec.seq, lost, ssrc); ok {
-			r.addMedia(p, 0)
-			return p, true
-		}
-	}
-	return Packet{}, false
-}
-
-// lacking returns the bits of an FEC packet's mask whose packets we do not have.
-func (r *recovery) lacking(fec *kept) (lacking uint16) {
-	for seq, mask, bit := fec.seq, be.Uint16(fec.bytes[10:]), uint16(firstBit); mask != 0; seq, bit = seq+1, bit>>1 {
-		if k := r.slot(seq); mask&bit != 0 && (k.seq != seq || len(k.bytes) == 0) {
-			lacking |= bit
-		}
-		mask &^= bit
-	}
-	return lacking
-}
-
-// solve XORs all the other packets of the group out of an FEC payload, which leaves the lost one.
-func (r *recovery) solve(fec []byte, first, lost Seq, ssrc uint32) (Packet, bool) {
-	mask, body := be.Uint16(fec[10:]), fec[fecHeader:]
-	for i := range Seq(MaxFECGroup) {
-		if mask&(firstBit>>i) == 0 || first+i == lost {
-			continue
-		}
-		raw := r.slot(first + i).bytes
-		if len(raw)-headerSize > len(body) {
-			return Packet{}, false
-		}
-		foldHeader(fec, raw, len(raw)-headerSize)
-		subtle.XORBytes(body, body, raw[headerSize:])
-	}
-	end := fecHeader + int(be.Uint16(fec[2:]))
-	if end > len(fec) {
-		return Packet{}, false
-	}
-	r.scratch = append(r.scratch[:0], fec[:end]...)
-	r.scratch[0] = version<<6 | fec[0]&flagsMask
-	be.PutUint16(r.scratch[2:], uint16(lost))
-	be.PutUint32(r.scratch[8:], ssrc)
-	return parse(r.scratch, lost)
 }

@@ -2,6 +2,7 @@ package rtc
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha1"
@@ -34,9 +35,19 @@ type Binding struct {
 	message *stun.Message
 }
 
+// newMessage returns a message in some memory. It has room for the usual attributes, so that it takes one allocation and not five.
+func newMessage(raw []byte) *stun.Message {
+	m := new(struct {
+		stun.Message
+		attributes [7]stun.RawAttribute
+	})
+	m.Raw, m.Attributes = raw, m.attributes[:0]
+	return &m.Message
+}
+
 // ParseBinding reads a binding request. The Binding borrows b.
 func ParseBinding(b []byte) (Binding, bool) {
-	m := &stun.Message{Raw: b}
+	m := newMessage(b)
 	if m.Decode() != nil || m.Type != stun.BindingRequest {
 		return Binding{}, false
 	}
@@ -46,15 +57,17 @@ func ParseBinding(b []byte) (Binding, bool) {
 }
 
 // Answer returns the response to send back, if the request proves that its
-// sender knows our password.
+// sender knows our password. A Binding can be answered once.
 func (b Binding) Answer(ours Credentials, from netip.AddrPort) ([]byte, bool) {
 	integrity := stun.NewShortTermIntegrity(ours.Password)
 	if integrity.Check(b.message) != nil {
 		return nil, false
 	}
-	seen := &stun.XORMappedAddress{IP: from.Addr().AsSlice(), Port: int(from.Port())}
-	m, err := stun.Build(b.message, stun.BindingSuccess, seen, integrity, stun.Fingerprint)
-	if err != nil {
+	const longestAnswer = 80 // bytes, to an address of IPv6
+	seen := stun.XORMappedAddress{IP: from.Addr().AsSlice(), Port: int(from.Port())}
+	m := b.message // The request has been read, so its answer takes its place.
+	m.Raw, m.Type = make([]byte, 0, longestAnswer), stun.BindingSuccess
+	if cmp.Or(m.Build(), seen.AddTo(m), integrity.AddTo(m), stun.Fingerprint.AddTo(m)) != nil {
 		return nil, false
 	}
 	return m.Raw, true
@@ -116,7 +129,7 @@ func (c Checker) Append(b []byte, id Transaction) []byte {
 
 // Checked returns the transaction that b answers, if it is an authentic success.
 func Checked(b []byte, theirs Credentials) (Transaction, bool) {
-	m := &stun.Message{Raw: b}
+	m := newMessage(b)
 	ok := m.Decode() == nil && m.Type == stun.BindingSuccess && stun.NewShortTermIntegrity(theirs.Password).Check(m) == nil
 	return m.TransactionID, ok
 }

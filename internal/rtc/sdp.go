@@ -119,13 +119,21 @@ func (d *session) bundles(mids []string) bool {
 }
 
 // sectionSize is more than most media sections take.
-const sectionSize = 400
+const sectionSize = 512
 
 // A writer builds an offer or an answer.
 type writer struct{ strings.Builder }
 
 func (w *writer) line(format string, args ...any) {
 	_, _ = fmt.Fprintf(w, format, args...)
+	w.WriteString("\r\n")
+}
+
+// join writes a line that has these pieces. It is for the lines that every section has, since fmt takes four times as long.
+func (w *writer) join(pieces ...string) {
+	for _, piece := range pieces {
+		w.WriteString(piece)
+	}
 	w.WriteString("\r\n")
 }
 
@@ -143,6 +151,8 @@ type format struct {
 	payloadType      uint8
 	name, parameters string
 }
+
+func (f format) number() string { return strconv.Itoa(int(f.payloadType)) }
 
 // listAudio returns the formats of an audio section. A browser sends the first, so RED precedes Opus on the uplink.
 func (f Formats) listAudio(r role) []format {
@@ -168,32 +178,33 @@ func redFormat(payloadType uint8, codec Codec, inner uint8) format {
 	if codec == Opus {
 		name = "red/48000/2"
 	}
-	return format{payloadType, name, fmt.Sprintf("%d/%[1]d", inner)}
+	number := strconv.Itoa(int(inner))
+	return format{payloadType, name, number + "/" + number}
 }
 
 // section opens a media section. A maxBitrate other than 0 limits what the peer sends, in bits a second (RFC 3890).
 func (w *writer) section(mid string, kind Kind, maxBitrate int, formats []format) {
 	var types string
 	for _, f := range formats {
-		types += " " + strconv.Itoa(int(f.payloadType))
+		types += " " + f.number()
 	}
-	w.line("m=%s 9 UDP/TLS/RTP/SAVPF%s\r\nc=IN IP4 0.0.0.0", kind, types)
+	w.join("m=", kind.String(), " 9 UDP/TLS/RTP/SAVPF", types, "\r\nc=IN IP4 0.0.0.0")
 	if maxBitrate != 0 {
 		w.line("b=TIAS:%d", maxBitrate)
 	}
-	w.line("a=mid:%s", mid)
+	w.join("a=mid:", mid)
 	w.formats(formats)
 }
 
 func (w *writer) formats(formats []format) {
 	for _, f := range formats {
-		w.line("a=rtpmap:%d %s", f.payloadType, f.name)
+		w.join("a=rtpmap:", f.number(), " ", f.name)
 		if f.parameters != "" {
-			w.line("a=fmtp:%d %s", f.payloadType, f.parameters)
+			w.join("a=fmtp:", f.number(), " ", f.parameters)
 		}
 	}
 }
 
 func (w *writer) transport(c Credentials, setup string) {
-	w.line("a=ice-ufrag:%s\r\na=ice-pwd:%s\r\na=setup:%s\r\na=rtcp-mux", c.Ufrag, c.Password, setup)
+	w.join("a=ice-ufrag:", c.Ufrag, "\r\na=ice-pwd:", c.Password, "\r\na=setup:", setup, "\r\na=rtcp-mux")
 }

@@ -3,7 +3,6 @@ package rtc
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -223,7 +222,10 @@ func (s section) findRED(codec Codec, inner uint8) uint8 {
 // extensionID returns the id under which the section offers a header extension, or 0.
 func (s section) extensionID(uri string) uint8 {
 	for _, a := range s.Attributes {
-		if fields := strings.Fields(a.Value); a.Key == "extmap" && len(fields) > 1 && fields[1] == uri {
+		if a.Key != "extmap" {
+			continue
+		}
+		if fields := strings.Fields(a.Value); len(fields) > 1 && fields[1] == uri {
 			number, _, _ := strings.Cut(fields[0], "/") // A direction may follow.
 			if id, err := strconv.ParseUint(number, 10, 8); err == nil {
 				return uint8(id)
@@ -355,20 +357,22 @@ func (o *Offer) maxBitrate(s section) int {
 }
 
 func (o *Offer) answerSection(w *writer, s section, formats []format) {
-	echo := func(key, value string) {
-		if s.has(key, value) {
-			w.line("a=%s", strings.TrimSuffix(key+":"+value, ":"))
+	echo := func(f format, feedback string) {
+		if value := f.number() + " " + feedback; s.has("rtcp-fb", value) {
+			w.join("a=rtcp-fb:", value)
 		}
 	}
-	echo("rtcp-rsize", "")
+	if s.has("rtcp-rsize", "") {
+		w.join("a=rtcp-rsize")
+	}
 	for _, f := range formats {
 		if s.kind == Audio {
 			// Chromium retransmits audio, and sends NACKs for it, if an answer says so, but never offers to.
-			w.line("a=rtcp-fb:%d nack", f.payloadType)
+			w.join("a=rtcp-fb:", f.number(), " nack")
 			continue
 		}
 		for _, feedback := range [...]string{"nack", "nack pli", "ccm fir"} {
-			echo("rtcp-fb", fmt.Sprint(f.payloadType, " ", feedback))
+			echo(f, feedback)
 		}
 	}
 	transportCC := o.Formats.TransportCC
@@ -377,7 +381,7 @@ func (o *Offer) answerSection(w *writer, s section, formats []format) {
 	}
 	if transportCC != 0 && transportCC == s.extensionID(transportCCURI) {
 		for _, f := range formats {
-			echo("rtcp-fb", fmt.Sprint(f.payloadType, " transport-cc"))
+			echo(f, "transport-cc")
 		}
 		w.line("a=extmap:%d %s", transportCC, transportCCURI)
 	}
@@ -385,7 +389,7 @@ func (o *Offer) answerSection(w *writer, s section, formats []format) {
 		w.line("a=recvonly")
 		if id := o.Formats.SendTime; id != 0 && id == s.extensionID(sendTimeURI) {
 			for _, f := range formats {
-				echo("rtcp-fb", fmt.Sprint(f.payloadType, " goog-remb"))
+				echo(f, "goog-remb")
 			}
 			w.line("a=extmap:%d %s", id, sendTimeURI)
 		}
@@ -408,9 +412,9 @@ func (o *Offer) answerSection(w *writer, s section, formats []format) {
 	}
 	// A browser delays audio to match the video of the same stream, and after loss it expects video to be up to 400 ms
 	// late. So a slot's audio and video are streams of their own.
-	w.line("a=sendonly")
-	w.line("a=msid:slot%d-%s slot%[1]d-%[2]s", s.slot, s.kind)
-	w.line("a=ssrc:%d cname:slot%d", SlotSSRC(s.slot, s.kind), s.slot)
+	slot, kind := "slot"+strconv.Itoa(s.slot), s.kind.String()
+	w.join("a=sendonly\r\na=msid:", slot, "-", kind, " ", slot, "-", kind)
+	w.join("a=ssrc:", strconv.FormatUint(uint64(SlotSSRC(s.slot, s.kind)), 10), " cname:", slot)
 	pair := func(semantics string, ssrc uint32) {
 		w.line("a=ssrc:%d cname:slot%d\r\na=ssrc-group:%s %d %[1]d", ssrc, s.slot, semantics, SlotSSRC(s.slot, Video))
 	}

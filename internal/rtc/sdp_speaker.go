@@ -57,9 +57,10 @@ func (f Formats) Offer(ours Credentials, id *Identity) string {
 		}
 		w.section(mid, kind, 0, formats)
 		w.transport(ours, "actpass")
-		w.line("a=%s\r\na=rtcp-rsize\r\na=rtcp-fb:%d nack", direction, f.Media[kind])
+		media := strconv.Itoa(int(f.Media[kind]))
+		w.join("a=", direction, "\r\na=rtcp-rsize\r\na=rtcp-fb:", media, " nack")
 		if kind == Video {
-			w.line("a=rtcp-fb:%d nack pli\r\na=rtcp-fb:%[1]d ccm fir", f.Media[kind])
+			w.join("a=rtcp-fb:", media, " nack pli\r\na=rtcp-fb:", media, " ccm fir")
 		}
 		if r == uplink {
 			w.line("a=ssrc:%d cname:%s", AudioSSRC+uint32(kind), ours.Ufrag)

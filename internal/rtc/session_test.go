@@ -160,3 +160,27 @@ func BenchmarkHandshake(b *testing.B) {
 		passive.Close()
 	}
 }
+
+// BenchmarkSignaling times the SDP of one connection at both ends.
+func BenchmarkSignaling(b *testing.B) {
+	id, err := NewIdentity()
+	if err != nil {
+		b.Fatal(err)
+	}
+	ours, addr := NewCredentials(), netip.MustParseAddrPort("10.0.0.1:7000")
+	text := SpeakerOffer(ours, id)
+	b.Run("offer", func(b *testing.B) {
+		for b.Loop() {
+			SpeakerOffer(ours, id)
+		}
+	})
+	b.Run("answer", func(b *testing.B) {
+		for b.Loop() {
+			offer, err := ParseOffer(text, PCMU)
+			if err != nil {
+				b.Fatal(err)
+			}
+			offer.Answer(ours, id, addr, addr)
+		}
+	})
+}

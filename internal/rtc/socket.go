@@ -53,8 +53,11 @@ type Socket struct {
 // [Socket.DropVideo] sees only the first header of a batch.
 func Listen(addr netip.AddrPort) (*Socket, error) {
 	s, err := open(addr)
-	if err != nil || !addr.Addr().IsUnspecified() {
-		return s, err
+	if err != nil {
+		return nil, err
+	}
+	if s.allowFragments(false); !addr.Addr().IsUnspecified() {
+		return s, nil
 	}
 	if err := s.reportLocal(); err != nil {
 		return nil, errors.Join(fmt.Errorf("asking for the addresses of datagrams: %w", err), s.Close())
@@ -140,14 +143,20 @@ func (s *Socket) Addr() netip.AddrPort { return s.addr }
 func (s *Socket) Close() error { return unix.Close(s.fd) }
 
 // writeApart sends a datagram, or each of a GSO batch, by a call of its own, and
-// returns how many the kernel refused.
+// returns how many the kernel refused. One that is too large for its path goes in fragments.
 func (s *Socket) writeApart(d Datagram) (dropped int) {
 	for data, to := d.Data, s.sockaddr(d.Addr); len(data) > 0; {
 		n := len(data)
 		if d.Segment > 0 {
 			n = min(n, d.Segment)
 		}
-		if unix.Sendmsg(s.fd, data[:n], SourceControl(d.Local), to, 0) != nil {
+		err := unix.Sendmsg(s.fd, data[:n], SourceControl(d.Local), to, 0)
+		if errors.Is(err, unix.EMSGSIZE) {
+			s.allowFragments(true)
+			err = unix.Sendmsg(s.fd, data[:n], SourceControl(d.Local), to, 0)
+			s.allowFragments(false)
+		}
+		if err != nil {
 			dropped++
 		}
 		data = data[n:]

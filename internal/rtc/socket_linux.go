@@ -90,6 +90,16 @@ func (s *Socket) tune() {
 	_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, socketBuffer)
 }
 
+// allowFragments says whether the kernel splits an IPv4 datagram that is too large for its path, or refuses it. The second spares
+// it the drawing of an id for each GSO batch, which is a twentieth of what that costs.
+func (s *Socket) allowFragments(allow bool) {
+	mode := unix.IP_PMTUDISC_DO
+	if allow {
+		mode = unix.IP_PMTUDISC_WANT
+	}
+	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, mode)
+}
+
 // SetGRO says whether a GSO batch reaches the socket whole. Otherwise the kernel splits it, as it does for a browser's.
 func (s *Socket) SetGRO(on bool) {
 	value := 0
@@ -130,8 +140,6 @@ func ListenEverywhere() (*Socket, error) {
 		return nil, errors.Join(fmt.Errorf("a UDP socket may hold only %d bytes; raise net.core.rmem_max", size), s.Close())
 	}
 	s.SetGRO(true)
-	// Datagrams that are never to be fragmented spare the kernel the drawing of an id for each.
-	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO)
 	return s, nil
 }
 

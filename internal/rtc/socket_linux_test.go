@@ -2,8 +2,12 @@ package rtc
 
 import (
 	"net/netip"
+	"runtime"
 	"testing"
 	"time"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 )
 
 func opened(t *testing.T) func(*Socket, error) *Socket {
@@ -58,5 +62,32 @@ func TestAudioInABatchOfVideoIsNotShedWithIt(t *testing.T) {
 	s.Write([]Datagram{{Addr: s.Addr(), Data: batch, Segment: video}}) // Loopback delivers it as a card's GRO would.
 	if got := len(firstDatagram(t, s).Data); got != audio {
 		t.Errorf("a datagram of %d bytes passed the filter", got)
+	}
+}
+
+func TestDatagramsThatAreTooLargeForTheirPathArriveInFragments(t *testing.T) {
+	runtime.LockOSThread() // The thread ends with the test, and its network with it.
+	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+		t.Skip("this needs a network namespace:", err)
+	}
+	loopback := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: 1}}
+	if netlink.LinkSetMTU(loopback, 1280) != nil || netlink.LinkSetUp(loopback) != nil {
+		t.Fatal("the loopback device could not be set up")
+	}
+	const size = 1400
+	listener := opened(t)(Listen(netip.MustParseAddrPort("127.0.0.1:0")))
+	for _, local := range []string{"127.0.0.1:0", "[::]:0"} {
+		relay := opened(t)(Listen(netip.MustParseAddrPort(local)))
+		to, data := listener.Addr(), make([]byte, 2*size)
+		dropped := relay.Write([]Datagram{{Addr: to, Data: data, Segment: size}, {Addr: to, Data: data[:size]}, {Addr: to, Data: data[:1]}})
+		bytes := 0
+		for batch, deadline := NewBatch(4), time.Now().Add(5*time.Second); bytes <= 3*size && time.Now().Before(deadline); {
+			for _, d := range listener.Read(batch) {
+				bytes += len(d.Data)
+			}
+		}
+		if dropped > 0 || bytes != 3*size+1 {
+			t.Errorf("from %s, %d datagrams were dropped, and %d bytes arrived", local, dropped, bytes)
+		}
 	}
 }

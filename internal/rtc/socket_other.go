@@ -18,6 +18,8 @@ type native struct{}
 
 func (native) tune() {}
 
+func (native) allowFragments(bool) {}
+
 // SetGRO does nothing, as only Linux has receive offload.
 func (*Socket) SetGRO(bool) {}
 

@@ -133,7 +133,8 @@ func BenchmarkSeal(b *testing.B) {
 	b.Run("pion", func(b *testing.B) {
 		var scratch rtp.Header
 		for i := 0; b.Loop(); i++ {
-			_, _ = pion[i%listeners].EncryptRTP(buffer, append(header(i).append(buffer, false), payload...), &scratch)
+			h := header(i)
+			_, _ = pion[i%listeners].EncryptRTP(buffer, append(h.append(buffer, false), payload...), &scratch)
 		}
 	})
 }

@@ -40,7 +40,10 @@ func (u *unseen) insert(i int, run seqRun) {
 
 // find returns the run that has a number, if any has.
 func (u *unseen) find(seq Seq) (int, bool) {
-	i := sort.Search(len(u.runs), func(i int) bool { return u.runs[i].end > seq })
+	i := len(u.runs) - 1 // Most late packets are of the last run, and the others are not in the cache.
+	if i < 0 || seq < u.runs[i].first || seq >= u.runs[i].end {
+		i = sort.Search(len(u.runs), func(i int) bool { return u.runs[i].end > seq })
+	}
 	return i, i < len(u.runs) && seq >= u.runs[i].first
 }
 

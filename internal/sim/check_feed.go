@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
@@ -93,7 +94,8 @@ func (s *show) witnessPart(ref feed.Ref) {
 	if k.encoder.show != s || k.Part != n || k.At != s.head.CapturedAt(n) {
 		c.breach(Numbers, "room %s: part %d was cut as part %d of %s, for %v", s.id, n, k.Part, k.encoder.show.id, k.At.Sub(startTime))
 	}
-	if k.encoder.epoch != s.head.Epoch {
+	// A cold start leaves a head the epoch that it has, even if it adds the parts of a claim that is lost.
+	if finished := c.etcd.process.dead && s.tenure == (ledger.Tenure{}); k.encoder.epoch != s.head.Epoch && !finished {
 		c.breach(Ownership, "room %s: epoch %d's part %d is in the head of epoch %d", s.id, k.encoder.epoch, n, s.head.Epoch)
 	}
 	if k.follows != nil && k.follows != s.parts[n-1].cut {
@@ -117,7 +119,9 @@ func (s *show) witnessPart(ref feed.Ref) {
 		at := k.At.Add(time.Duration(span.Offset-span.From) * time.Second / sampleRate)
 		s.witnessFrame(k, f, span.Seat, at, f.mixed && span.From > 0)
 	}
-	s.checkSync(k)
+	if s.checkSync(k); c.trial != nil {
+		s.checkAbsence(k, "is announced")
+	}
 }
 
 // checkSync checks that what a part mixes together, of speakers on good links, was captured together.
@@ -166,6 +170,9 @@ func (s *show) witnessFrame(k *cut, f *frame, seat int, at clock.Time, continues
 		f.mixedAt = at
 	}
 
+	if c.trial != nil {
+		return // A trial has acknowledgements, and is judged by the promise itself: see checkAbsence.
+	}
 	s.checkVideoMute(k, f)
 	// The speaker must have been on air when the part was composed or, if it was composed late, when the relays had
 	// all of it. That is stricter than the promise, which counts from the acknowledgement, and asks only about the part's first frame.
@@ -189,6 +196,9 @@ func (s *show) versionAt(t clock.Time) int {
 // checkSaved reads the whole feed back through its index.
 func (s *show) checkSaved() {
 	c := s.cell
+	if s.deleted {
+		return
+	}
 	for n, part := range s.parts {
 		ref, err := feed.Locate(&s.head, feed.Part(n), c.read)
 		if err == nil {
@@ -209,7 +219,10 @@ func (s *show) checkProgress() {
 		}
 		return
 	}
-	if s.checkNodes(); seats.Rehearsal {
+	if c.trial == nil { // A trial judges feeds, and leaves standbys to the other families.
+		s.checkNodes()
+	}
+	if seats.Rehearsal || s.keepsPaceOnFullMixer() {
 		return
 	}
 	if len(s.parts) == 0 || c.now.Sub(s.head.CapturedAt(s.head.Next)).Abs() > maxBehind {

@@ -54,7 +54,8 @@ func (s *show) checkKept() {
 			}
 			ended := s.endAsked(sp.id, r)
 			onAir, atTheEdge := s.versions[r.since].at <= f.captured && f.captured < ended, r.at.Add(beforeLeaving) >= ended
-			if onAir && (!f.quarantined || !atTheEdge) {
+			// A trial asks only whether a packet was committed. A control node's wrong clock can put any packet in the quarantine.
+			if onAir && (!f.quarantined || !atTheEdge && s.cell.trial == nil) {
 				s.cell.breach(Kept, "room %s: speaker %d's audio %d, of %v, is not saved", s.id, sp.id, f.number, f.captured.Sub(startTime))
 			}
 		}
@@ -78,4 +79,20 @@ func (s *show) endAsked(who room.Speaker, r receipt) clock.Time {
 		}
 	}
 	return asked
+}
+
+// forgetLostSources stops judging what reached a relay under an appointment that a cold start has lost. That is for a ledger
+// that has gone back to before its last cold start. It skips the same versions again, and so may give a source's number out twice.
+func (s *show) forgetLostSources() {
+	var latest uint64
+	for _, source := range s.placement.Sources {
+		latest = max(latest, source.ID)
+	}
+	for _, sp := range s.speakers {
+		for _, f := range sp.sent[media.Audio] {
+			if f.receipt.source > latest {
+				f.receipt = receipt{}
+			}
+		}
+	}
 }

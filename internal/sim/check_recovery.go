@@ -18,6 +18,13 @@ func (c *cell) isBlameless(name string) bool {
 	return c.result.Faults == 0 && slices.ContainsFunc(c.hosts, func(h *host) bool { return h.name == name && !h.wasSlow })
 }
 
+// carriersAreBlameless reports whether every relay and mixer is.
+func (c *cell) carriersAreBlameless() bool {
+	return c.result.Faults == 0 && !slices.ContainsFunc(c.hosts, func(h *host) bool {
+		return h.wasSlow && (h.role == ledger.Relay || h.role == ledger.Mixer)
+	})
+}
+
 // witnessPlacement checks that no room is taken from a healthy node because others are slow. A move
 // from a node that the ledger holds to be up only evens the load, and is allowed.
 func (s *show) witnessPlacement(next room.Placement) {
@@ -42,8 +49,7 @@ func (s *show) witnessPlacement(next room.Placement) {
 func (s *show) witnessJump(by time.Duration) {
 	c := s.cell
 	c.result.Jumps++
-	carriers := slices.Concat(c.hostsOf(ledger.Relay), c.hostsOf(ledger.Mixer))
-	if !slices.ContainsFunc(carriers, func(h *host) bool { return !c.isBlameless(h.name) }) {
+	if c.carriersAreBlameless() {
 		c.breach(MixComplete, "room %s: its recording skips %v, though every relay and mixer is healthy", s.id, by)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A version is one state of a room's seats, as the ledger came to hold it.
@@ -78,7 +79,7 @@ func (s *show) checkOpening() {
 		c.breach(Progress, "room %s: its opening is still not answered", s.id)
 	}
 	for _, r := range opening.answers {
-		if held != (r.Refusal == nil) {
+		if lateTry := s.deleting && r.Refusal != nil && r.Refusal.Code == api.KeyReused; held != (r.Refusal == nil) && !lateTry {
 			c.breach(Capacity, "room %s: the ledger holds it: %v, and its refusal was: %v", s.id, held, r.Refusal)
 		}
 	}

@@ -66,7 +66,7 @@ func (s *show) try(a *ask, to *host, hungUp func() bool) {
 			}
 		})
 	}
-	c.send(c.outside.host, to.process, func() { c.accept(to, ticket{r, reply, hungUp}) })
+	c.send(c.outside.host, to.process, func() { c.accept(to, ticket{r, reply, hungUp, func() bool { return a.answered != 0 }}) })
 }
 
 // ask sends a request for the room, and calls then with the first answer that arrives.

@@ -10,6 +10,8 @@ import (
 	"kiteline.dev/kiteline/internal/control/health"
 	"kiteline.dev/kiteline/internal/control/placement"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/api"
 	"kiteline.dev/kiteline/internal/wire/heartbeat"
 )
@@ -29,6 +31,8 @@ type ticket struct {
 	request   *control.Request
 	reply     func()
 	abandoned func() bool
+	// answered reports whether another try of the request has been.
+	answered func() bool
 }
 
 func (c *cell) bootControl(p *process) {
@@ -38,7 +42,11 @@ func (c *cell) bootControl(p *process) {
 	admitter := admission.New(account, c.admission)
 	report := func() heartbeat.Report { return monitor.Report(p.monotonic(), mirror.LastChange()) }
 	c.register(p, report, func(self ledger.Node) {
-		c.controls[p.host] = &controlNode{batcher: control.NewBatcher(account, admitter), monitor: monitor}
+		batcher := control.NewBatcher(account, admitter)
+		if !c.noRelayTime {
+			batcher.RelayTime = func(of *room.Placement) clock.Time { return monitor.RelayTime(p.monotonic(), of) }
+		}
+		c.controls[p.host] = &controlNode{batcher: batcher, monitor: monitor}
 		p.spawn(func(t *task) {
 			for planner := placement.NewPlanner(account, self.Name, false); ; t.sleep(planInterval) {
 				t.compute(planCost)
@@ -73,11 +81,13 @@ func (c *cell) submit(h *host, w ticket) {
 	n.waiting = append(n.waiting, w)
 	if !n.serving {
 		n.serving = true
-		h.process.spawn(func(t *task) { n.serve(t, c.kv(t)) })
+		h.process.spawn(func(t *task) { c.serve(n, t) })
 	}
 }
 
-func (n *controlNode) serve(t *task, kv ledger.KV) {
+func (c *cell) serve(n *controlNode, t *task) {
+	kv := c.kv(t)
+	t.decides = true
 	for {
 		if n.waiting = slices.DeleteFunc(n.waiting, func(w ticket) bool { return w.abandoned() }); len(n.waiting) == 0 {
 			break
@@ -89,7 +99,7 @@ func (n *controlNode) serve(t *task, kv ledger.KV) {
 		_ = n.batcher.Decide(ctx, kv, t.clock(), batch) // What is not answered goes into the next round.
 		n.waiting = slices.DeleteFunc(n.waiting, func(w ticket) bool {
 			if w.request.Answered {
-				w.reply()
+				c.acknowledge(t.process, w)
 			}
 			return w.request.Answered
 		})

@@ -38,7 +38,8 @@ type cut struct {
 	media.Composition
 	encoder *encoder
 	// seats is the version of the room's seats that the ledger held when the part was composed.
-	seats int
+	seats    int
+	composed clock.Time
 	// follows is the part that its first frame depends on, or nil for a keyframe.
 	follows *cut
 }
@@ -93,7 +94,7 @@ type encoder struct {
 func (e *encoder) Encode(dst []byte, composition *media.Composition) []byte {
 	k := &cut{Composition: media.Composition{
 		Part: composition.Part, At: composition.At, Spans: slices.Clone(composition.Spans),
-	}, encoder: e, seats: len(e.show.versions) - 1}
+	}, encoder: e, seats: len(e.show.versions) - 1, composed: e.show.cell.now}
 	for _, tiles := range composition.Frames {
 		k.Frames = append(k.Frames, slices.Clone(tiles))
 	}

@@ -21,6 +21,9 @@ type fault func(c *cell, h *host) (undo func())
 // only some kinds, so that each kind sometimes has the field to itself.
 func (c *cell) planFaults() {
 	kinds := []fault{crash, pause, cutOff, flake, stepClock, holdElection}
+	if c.trial != nil {
+		kinds = append(kinds, c.trial.faults...)
+	}
 	c.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	kinds = kinds[:1+c.IntN(len(kinds))]
 	// Mixers have the most to get wrong, and get the most trouble.
@@ -68,11 +71,16 @@ func cutOff(c *cell, h *host) func() {
 		append([]*host{c.etcd.host, c.outside.host}, c.hosts...),
 	})
 	ways := pick(c.world, []struct{ out, in int }{{1, 0}, {0, 1}, {1, 1}})
-	c.note("%s is cut off from %d hosts, such as %s: %+v", h.name, len(peers), peers[0].name, ways)
+	return c.cut(h, peers, ways.out, ways.in)
+}
+
+// cut loses what a host sends to some peers if out is 1, and what they send to it if in is.
+func (c *cell) cut(h *host, peers []*host, out, in int) (heal func()) {
+	c.note("%s is cut off from %d hosts, such as %s: out %d, in %d", h.name, len(peers), peers[0].name, out, in)
 	apply := func(sign int) {
 		for _, peer := range peers {
-			h.unheardBy[peer] += sign * ways.out
-			peer.unheardBy[h] += sign * ways.in
+			h.unheardBy[peer] += sign * out
+			peer.unheardBy[h] += sign * in
 		}
 	}
 	apply(+1)

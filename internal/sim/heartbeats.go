@@ -18,7 +18,7 @@ func (c *cell) sendHeartbeats(p *process, self ledger.Node, report func() heartb
 	p.every(heartbeat.Interval(self.Role), func() {
 		h := heartbeat.Heartbeat{Node: self.Name, Run: self.Run, Sent: time.Duration(p.monotonic()), Report: report()}
 		// The real client learns this from its probes.
-		if p.host.inTouch(c.etcd.host) {
+		if p.host.inTouch(c.etcd.host) && !c.refusesLedger(p) {
 			reached = p.monotonic()
 		}
 		h.LedgerLost = max(0, p.monotonic().Sub(reached)-ledgerTimeout)

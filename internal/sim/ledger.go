@@ -15,7 +15,10 @@ import (
 type etcd struct {
 	*host
 	*memory.Ledger
-	rev     int64
+	cell *cell
+	rev  int64
+	// decided is the revision of the last write of a batcher.
+	decided int64
 	watches []*watch
 	// witness sees each write at the instant that it takes effect.
 	witness func(ledger.Update)
@@ -28,7 +31,10 @@ const (
 	etcdTimeout = 5 * time.Second
 )
 
-var errNoAnswer = errors.New("no answer came")
+var (
+	errNoAnswer = errors.New("no answer came")
+	errRefused  = errors.New("the ledger lacks this node's high-water mark")
+)
 
 // A ledgerClient is the ledger as one task reaches it.
 type ledgerClient struct {
@@ -43,14 +49,23 @@ func (l ledgerClient) Do(_ context.Context, txn ledger.Txn) (ledger.Result, erro
 	if txn.Writes() {
 		cost = ledgerWriteCost
 	}
+	if c.refusesLedger(t.process) {
+		t.sleep(ledgerTimeout)
+		return ledger.Result{}, errRefused
+	}
 	var res ledger.Result
+	var wrote mark
 	sent, held := c.now, false
 	onlySlow := func() bool { return held && t.host.inTouch(e.host) && c.now.Sub(sent) < c.slowLedgerTimeout }
 	answered := t.awaitWhile(ledgerTimeout, onlySlow, func(done func()) {
 		c.send(t.host, e.process, func() {
 			held = true
 			e.process.cpu.submit(cost, func() {
-				res, held = e.apply(txn), false
+				before := e.rev
+				if res, held = e.apply(txn), false; t.decides && res.Rev > before {
+					e.decided = res.Rev
+				}
+				wrote = e.mark()
 				c.send(e.host, t.process, done)
 			})
 		})
@@ -60,7 +75,27 @@ func (l ledgerClient) Do(_ context.Context, txn ledger.Txn) (ledger.Result, erro
 		c.result.Unanswered++
 		return ledger.Result{}, errNoAnswer
 	}
+	if txn.Writes() && !c.refusesLedger(t.process) && (wrote.timeline > t.wrote.timeline || wrote.rev > t.wrote.rev) {
+		t.wrote = wrote
+	}
 	return res, nil
+}
+
+// mark returns the ledger's present revision.
+func (e *etcd) mark() mark {
+	if e.cell.trial == nil {
+		return mark{}
+	}
+	return e.cell.trial.timelines.at(e.rev)
+}
+
+// direct is the ledger as a fault reaches it, with no delay.
+func (e *etcd) direct() ledger.KV { return directLedger{e} }
+
+type directLedger struct{ *etcd }
+
+func (d directLedger) Do(_ context.Context, txn ledger.Txn) (ledger.Result, error) {
+	return d.apply(txn), nil
 }
 
 func (e *etcd) apply(txn ledger.Txn) ledger.Result {
@@ -68,11 +103,15 @@ func (e *etcd) apply(txn ledger.Txn) ledger.Result {
 	if res.Rev > e.rev {
 		e.witness(e.Since("", e.rev))
 		e.rev = res.Rev
-		for _, w := range e.watches {
-			w.push(e)
-		}
+		e.pushAll()
 	}
 	return res
+}
+
+func (e *etcd) pushAll() {
+	for _, w := range e.watches {
+		w.push(e)
+	}
 }
 
 // A watch brings one process the changes under a prefix.
@@ -90,7 +129,7 @@ func (e *etcd) watch(p *process, prefix string, apply func(ledger.Update)) {
 }
 
 func (w *watch) push(e *etcd) {
-	if w.to.dead {
+	if w.to.dead || e.process.dead || w.to.host.stalledWatches > 0 || e.cell.refusesLedger(w.to) {
 		return
 	}
 	u := e.Since(w.prefix, w.rev)
@@ -101,6 +140,7 @@ func (w *watch) push(e *etcd) {
 	if w.to.world.chance(0.01) {
 		u = e.Since(w.prefix, 0) // As when the history has been compacted.
 	}
+	w.to.told = e.mark()
 	w.send(func() { w.to.cpu.submit(messageCost, func() { w.apply(u) }) })
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mixer"
 	cutrule "kiteline.dev/kiteline/internal/mixer/cut"
+	"kiteline.dev/kiteline/internal/mixer/deadline"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
@@ -32,6 +34,8 @@ type mixerNode struct {
 	cutter   server
 	cutting  *assignment
 	composed uint64
+
+	usesLog bool
 }
 
 // An assignment is one room on one mixer, for one epoch.
@@ -50,7 +54,9 @@ type assignment struct {
 
 func (c *cell) bootMixer(p *process) {
 	m := &mixerNode{process: p, cell: c, mirror: c.share(p), publisher: publish.New(c.Uint64()), cutter: server{owner: p}}
-	m.changes = m.mirror.Subscribe()
+	if m.changes = m.mirror.Subscribe(); c.trial != nil {
+		c.trial.mixers[p] = m
+	}
 	m.publisher.UseSpool(spool{})
 	c.register(p, m.report, func(self ledger.Node) {
 		m.self = self
@@ -86,6 +92,7 @@ func (m *mixerNode) report() (report heartbeat.Report) {
 
 func (m *mixerNode) round() {
 	now := m.clock()
+	m.followFormat()
 	for _, id := range m.changes.Take().Rooms {
 		state, _ := m.mirror.Room(id)
 		m.follow(id, state)
@@ -113,7 +120,13 @@ func (m *mixerNode) round() {
 func (m *mixerNode) cutNext() {
 	now := m.clock()
 	var next *assignment
-	var rank, due clock.Time
+	var rank, due, ready clock.Time
+	var triage mixer.Triage
+	for _, p := range m.assignments {
+		if d, _ := p.Due(now); !p.over {
+			triage.Count(&p.urgency, d, now)
+		}
+	}
 	for _, p := range m.assignments {
 		if p == m.cutting {
 			continue
@@ -126,8 +139,9 @@ func (m *mixerNode) cutNext() {
 		p.ready = cmp.Or(p.ready, m.monotonic())
 		p.pace.Begin(m.monotonic())
 		d, _ := p.Due(now)
-		if r := p.urgency.Rank(now, d); next == nil || r < rank || r == rank && d < due {
-			next, rank, due = p, r, d
+		since := now.Add(p.ready.Sub(m.monotonic()))
+		if r := triage.Rank(&p.urgency, d, since, now); next == nil || r < rank || r == rank && d < due {
+			next, rank, due, ready = p, r, d, since
 		}
 	}
 	if next == nil || m.cutting != nil {
@@ -140,11 +154,12 @@ func (m *mixerNode) cutNext() {
 	part := next.Cut(now).Encode(nil)
 	m.composed++
 	part.Position.Mixer, part.Position.Composed = m.self.Run, m.composed
+	part.Deadline, part.Late = next.urgency.Deadline(due, ready), now.Sub(due) > deadline.Tolerance
 	m.cutter.submit(m.cell.costOfRoom(feed.SegmentDuration/feed.PartsPerSegment), func() {
 		m.publisher.Add(part)
 		m.cutting, next.ready = nil, 0
 		next.pace.Finish(m.monotonic())
-		next.urgency.Cut(now.Sub(due))
+		next.urgency.Cut(due, now.Sub(due))
 		m.cutNext()
 	})
 }
@@ -222,6 +237,7 @@ func (m *mixerNode) follow(id room.ID, state ledger.Room) {
 	}
 	p.Seat(m.clock(), state.Seats, state.SeatsRev)
 	m.publisher.Seat(id, state.Seats, state.SeatsRev)
+	m.publisher.NoteDismissal(id, state.Placement.LastDismissal())
 }
 
 func (m *mixerNode) hear(o publish.Outcome) {
@@ -237,8 +253,14 @@ func (m *mixerNode) hear(o publish.Outcome) {
 			m.cell.result.Refused++
 		}
 	}
-	p.claimed = true
-	if resubscribe := p.Hear(m.clock(), o); resubscribe {
+	resubscribe := p.Hear(m.clock(), o)
+	if from := p.Unmixed(m.clock()); !p.claimed && m.cell.trial != nil && m.cell.trouble == Overloads {
+		m.cell.trial.behind = max(m.cell.trial.behind, min(m.clock().Sub(from), troubleTime))
+		if m.cell.replaysAll() && m.clock().Sub(from) > replayWindow {
+			p.Replay(from)
+		}
+	}
+	if p.claimed = true; resubscribe {
 		for _, t := range p.subscriptions {
 			t.closed = true
 		}
@@ -290,7 +312,7 @@ func (m *mixerNode) publish() {
 	jobs, _ := m.publisher.Poll(m.clock())
 	for _, job := range jobs {
 		m.spawn(func(t *task) {
-			if err := job.Run(ctx, m.cell.kv(t), m.cell.bucket(t)); err != nil {
+			if err := job.Run(context.WithValue(ctx, taskKey{}, t), m.cell.kv(t), m.cell.bucket(t)); err != nil {
 				m.cell.note("%s: %v", m.self.Name, err)
 			}
 			m.publisher.Finish(m.clock(), job)

@@ -20,6 +20,8 @@ type host struct {
 	// slowdowns holds the speeds that the present overloads leave it. wasSlow says that there has been one.
 	slowdowns []float64
 	wasSlow   bool
+	// These count the faults stallWatch and ignoreQuestions.
+	deafness, stalledWatches int
 }
 
 func newHost(name string, role ledger.Role) *host {

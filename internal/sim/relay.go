@@ -43,16 +43,17 @@ type relay struct {
 
 // A relayedStream is one speaker's connection.
 type relayedStream struct {
-	room      room.ID
-	speaker   room.Speaker
-	id        trunk.Stream
-	capture   capture.Connection
-	since     uint64         // The speaker's on-air period, or 0 if they are off air.
-	from      clock.Time     // Nothing captured earlier belongs to it.
-	coming    []arrival      // Sent, and still on the speaker's link.
-	held      []trunk.Packet // In order of arrival.
-	logged    []trunk.Run    // Its audio, which no mute ends.
-	rehearsed bool           // Its room has.
+	room    room.ID
+	speaker room.Speaker
+	id      trunk.Stream
+	capture capture.Connection
+	since   uint64         // The speaker's on-air period, or 0 if they are off air.
+	from    clock.Time     // Nothing captured earlier belongs to it.
+	coming  []arrival      // Sent, and still on the speaker's link.
+	held    []trunk.Packet // In order of arrival.
+	logged  []trunk.Run    // Its audio, which no mute ends.
+	// strict says that the relay goes by a packet's earliest capture time, as a real one does.
+	strict bool
 	// As the worst case, the relay hears of a mute of the video only when it is over, at videoFrom.
 	videoFrom clock.Time
 	unmutes   uint16
@@ -84,7 +85,7 @@ func (s *relayedStream) receive(a arrival) {
 		from, p.Unmutes = max(from, s.videoFrom), s.unmutes
 	}
 	earliest := p.Capture.Add(-captureError)
-	if s.rehearsed { // The mixer then adds no margin of its own, and relies on a real relay's going by the lower bound.
+	if s.strict {
 		earliest = min(earliest, p.Earliest())
 	}
 	if s.since != 0 && earliest >= from {
@@ -156,7 +157,7 @@ func (r *relay) tick() {
 		for _, t := range r.subscriptions {
 			t.forward(s, s.held[known:], false)
 		}
-		for len(s.held) > 0 && now.Sub(s.held[0].Capture) > replayWindow {
+		for len(s.held) > 0 && now.Sub(s.held[0].Capture) > replayWindow && !r.cell.replaysAll() {
 			s.held = s.held[1:]
 		}
 	}
@@ -189,7 +190,8 @@ func (r *relay) log(s *relayedStream, packets []trunk.Packet) {
 // followSeat starts a new stream with each on-air period.
 func (r *relay) followSeat(s *relayedStream) {
 	state, _ := r.mirror.Room(s.room)
-	s.rehearsed = state.Placement.Booking.Rehearsal
+	// After a rehearsal the mixer adds no margin of its own. A trial has too many seeds for that margin to cover them all.
+	s.strict = state.Placement.Booking.Rehearsal || r.cell.trial != nil
 	var since uint64
 	if i := state.Seats.Find(s.speaker); i >= 0 && state.Seats.Seat[i].Live() {
 		since = state.Seats.Seat[i].Since
@@ -259,4 +261,10 @@ func (t *subscription) requestKeyframe(id trunk.Stream) {
 			s.wantsKeyframe = s.wantsKeyframe || s.id == id
 		}
 	})
+}
+
+// replaysAll reports whether the relays keep every packet, and a mixer that takes over a room that is far behind has all of it replayed.
+// Real ones do. A planned move from a log takes so many transactions that a slow ledger outlasts replayWindow.
+func (c *cell) replaysAll() bool {
+	return c.trial != nil && c.trouble == Overloads && c.carriersAreBlameless()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/control"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -29,6 +30,16 @@ type show struct {
 	head      feed.Head
 	parts     []savedPart
 	tracks    map[*speaker]*track
+
+	// These are for a trial.
+	tenure           ledger.Tenure
+	acknowledgements []acknowledgement
+	// deleting says that a tombstone may exist, and deleted that the ledger had the deletion in the timeline deletedIn.
+	deleting, deleted bool
+	deletedIn         int
+	// lostClaim says that a cold start has lost a claim that was made without a log, and so was not witnessed.
+	lostClaim      bool
+	beforeDeletion feed.Head
 }
 
 // An ask is one request, with all of its tries.
@@ -88,7 +99,11 @@ func (s *show) invite() {
 // often make no sense.
 func (s *show) keepChangingSeats() {
 	c := s.cell
-	c.after(c.between(0, 1500*time.Millisecond), func() {
+	longest := 1500 * time.Millisecond
+	if c.trial != nil {
+		longest *= c.trial.seatPace
+	}
+	c.after(c.between(0, longest), func() {
 		if c.healed {
 			return
 		}
@@ -98,6 +113,8 @@ func (s *show) keepChangingSeats() {
 			switch {
 			case c.chance(0.01):
 				s.change(room.End, room.Nobody, s.inCharge())
+			case c.trial != nil && c.chance(0.01*float64(c.trial.seatPace)):
+				s.endAndDelete()
 			case c.chance(0.1):
 				s.invite()
 			case c.moderated && c.chance(0.4):
@@ -127,4 +144,14 @@ func (s *show) addSpeaker(who room.Speaker) {
 	if !slices.ContainsFunc(s.speakers, func(sp *speaker) bool { return sp.id == who }) {
 		s.speakers = append(s.speakers, s.newSpeaker(who))
 	}
+}
+
+// endAndDelete ends the room, and usually has its recording deleted soon after, often before its mixer has ended the feed.
+func (s *show) endAndDelete() {
+	c := s.cell
+	s.ask(control.Request{Change: room.Change{Op: room.End, By: s.host()}}, func(r *control.Request) {
+		if r.Refusal == nil && !s.seats().Rehearsal && c.chance(0.7) {
+			c.after(c.between(0, 3*time.Second), s.deleteRecording)
+		}
+	})
 }

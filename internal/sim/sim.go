@@ -12,7 +12,7 @@
 //
 // Read world.go and network.go for time and messages, server.go and overloads.go
 // for slowness, a role's file for its model, show.go and client.go for the clients,
-// and the check files for what must hold.
+// commits.go for commit logs and cold starts, and the check files for what must hold.
 //
 // A seed replays exactly, so a failure is a command to run:
 //
@@ -110,6 +110,9 @@ type Tally struct {
 	Shed                                  int // API requests that were dropped unserved.
 	Evacuations                           int // Rooms that were taken from a degraded node.
 	Quarantined                           int // Packets that mixers have put in a quarantine.
+	// Puts counts the keys that the ledger has written, and FeedPuts those of them that are heads, logs and the marks of packs.
+	Puts, FeedPuts int
+	Paths          PathCounts
 }
 
 // Add adds u to t.
@@ -126,6 +129,11 @@ func (t *Tally) Add(u Tally) {
 	t.Unanswered += u.Unanswered
 	t.Jumps += u.Jumps
 	t.Collected += u.Collected
+	t.Puts += u.Puts
+	t.FeedPuts += u.FeedPuts
+	for p, n := range u.Paths {
+		t.Paths[p] += n
+	}
 }
 
 // A Trouble is a family of runs.
@@ -140,6 +148,10 @@ const (
 	Moderation Trouble = "moderation"
 	// Staging is Faults in rooms with rehearsals, guests backstage and mutes of video.
 	Staging Trouble = "staging"
+	// Logs is any of those with mixers that commit to logs, from the start or from an upgrade on, and with the further faults of a [trial].
+	Logs Trouble = "logs"
+	// Heads is Logs with mixers that write each head to the ledger.
+	Heads Trouble = "heads"
 )
 
 // Run runs one seed, and tells its story to transcript unless that is nil.
@@ -157,6 +169,7 @@ type cell struct {
 	profile   feed.Profile
 	healed    bool
 	moderated bool
+	trial     *trial // It is nil outside the families Logs and Heads.
 
 	hosts    []*host // The nodes.
 	etcd     *etcd
@@ -186,6 +199,11 @@ type cell struct {
 	watermarkLead time.Duration
 	// noQuarantine is a planted bug: mixers drop what they cannot verify, whatever their rooms' policy.
 	noQuarantine bool
+	// noRelayTime is another: control dates a revocation by its own room clock alone.
+	noRelayTime bool
+
+	// planTrouble schedules the run's faults and overloads. A test that measures one fault replaces it.
+	planTrouble func()
 
 	transcript io.Writer
 	digest     *xxhash.Digest
@@ -198,10 +216,14 @@ func newCell(trouble Trouble, seed uint64, transcript io.Writer) *cell {
 		controls: map[*host]*controlNode{}, relays: map[uint64]*relay{}, shows: map[room.ID]*show{}, nodes: map[string]ledger.Node{},
 		client: relentlessClient, slowLedgerTimeout: etcdTimeout, hear: (*health.Monitor).Hear,
 	}
+	if trouble == Logs || trouble == Heads {
+		trouble = c.newTrial(trouble)
+		c.trouble = trouble
+	}
 	if c.state, c.moderated = ledger.NewMirror(), trouble == Moderation; c.moderated {
 		c.trouble = Faults
 	}
-	c.nodeRooms = 1 + c.IntN(2)
+	c.nodeRooms, c.planTrouble = 1+c.IntN(2), c.drawTrouble
 	c.admission.NodeRooms = c.nodeRooms
 	if trouble == Overloads {
 		c.workTakesTime, c.client, c.sheds, c.goodLinks = true, budgetedClient, true, 0.5
@@ -210,7 +232,7 @@ func newCell(trouble Trouble, seed uint64, transcript io.Writer) *cell {
 		}
 	}
 	c.profile = pick(c.world, []feed.Profile{feed.Thin, feed.Thin, feed.Standard})
-	c.etcd = &etcd{host: newHost("etcd", ""), Ledger: memory.New(), rev: 1, witness: c.witness}
+	c.etcd = &etcd{host: newHost("etcd", ""), Ledger: memory.New(), rev: 1, witness: c.witness, cell: c}
 	c.newProcess(c.etcd.host)
 	c.outside = c.newProcess(newHost("outside", ""))
 	c.kv = func(t *task) ledger.KV { return ledgerClient{t, c} }
@@ -220,7 +242,7 @@ func newCell(trouble Trouble, seed uint64, transcript io.Writer) *cell {
 		c.addHost(ledger.Control, i, c.bootControl)
 		c.addHost(ledger.Relay, i, c.bootRelay)
 		c.addHost(ledger.Mixer, i, c.bootMixer)
-		d := &disk{packs: map[feed.PackID][]byte{}, reach: map[uint64]uint64{}}
+		d := &disk{packs: map[feed.PackID][]byte{}, reach: map[uint64]uint64{}, savedAt: map[feed.PackID]clock.Time{}, cell: c}
 		d.host = c.addHost(ledger.Store, i, func(p *process) { c.bootStore(d, p) })
 		c.disks = append(c.disks, d)
 	}
@@ -244,18 +266,35 @@ func (c *cell) run() Result {
 		h.boot(c.newProcess(h))
 	}
 	c.runFor(time.Second)
-	c.openRooms()
+	if c.openRooms(); c.trial != nil {
+		c.startTrial()
+	}
+	c.planTrouble()
+	c.runFor(troubleTime)
+	c.healed = true
+	c.note("all is healed")
+	c.checkLedgerQueue()
+	if c.trial != nil {
+		c.endTrial()
+	} else {
+		c.runFor(recoveryTime)
+		c.checkShows()
+		c.probeControl()
+	}
+	c.result.Digest = c.digest.Sum64()
+	return c.result
+}
+
+func (c *cell) drawTrouble() {
 	if c.trouble != Overloads || c.chance(1.0/3) {
 		c.planFaults()
 	}
 	if c.trouble == Overloads {
 		c.planOverloads()
 	}
-	c.runFor(troubleTime)
-	c.healed = true
-	c.note("all is healed")
-	c.checkLedgerQueue()
-	c.runFor(recoveryTime)
+}
+
+func (c *cell) checkShows() {
 	for _, id := range slices.Sorted(maps.Keys(c.shows)) {
 		c.shows[id].checkOpening()
 	}
@@ -265,9 +304,6 @@ func (c *cell) run() Result {
 		s.checkKept()
 		s.checkProgress()
 	}
-	c.probeControl()
-	c.result.Digest = c.digest.Sum64()
-	return c.result
 }
 
 // witness shows each write to the checkers, at the instant that it takes effect.
@@ -276,9 +312,18 @@ func (c *cell) witness(u ledger.Update) {
 	if c.moderated {
 		c.state.Apply(u)
 	}
+	var heads, logs bool
 	for _, e := range u.Events {
 		_, _ = c.digest.Write(e.Value)
-		if e.Deleted {
+		isHead, isLog := strings.HasPrefix(e.Key, ledger.HeadsPrefix), strings.HasPrefix(e.Key, "logs/")
+		if heads, logs = heads || isHead, logs || isLog; e.Deleted {
+			continue
+		}
+		if c.result.Puts++; isHead || isLog || strings.HasPrefix(e.Key, "packs/kept/") {
+			c.result.FeedPuts++
+		}
+		if isHead && c.trial != nil {
+			c.shows[room.ID(e.Key[len(ledger.HeadsPrefix):])].witnessKey()
 			continue
 		}
 		if id, ok := strings.CutPrefix(e.Key, ledger.SeatsPrefix); ok {
@@ -292,6 +337,12 @@ func (c *cell) witness(u ledger.Update) {
 		} else if ok {
 			c.shows[room.ID(id)].witnessHead(must(feed.DecodeHead(e.Value)))
 		}
+	}
+	if c.trial != nil && logs {
+		c.witnessLogs()
+	}
+	if c.trial != nil && (heads || logs) {
+		c.witnessFeeds()
 	}
 }
 

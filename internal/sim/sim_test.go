@@ -13,6 +13,7 @@ var (
 	first  = flag.Uint64("first", 0, "the first seed to run")
 	seeds  = flag.Uint64("seeds", 200, "how many seeds to run; with 1, its story is told")
 	census = flag.Bool("census", false, "count the seeds that find each planted bug, instead of stopping at the first")
+	until  = flag.String("until", "", "stop at the first seed that breaks this promise")
 )
 
 // each calls do for n seeds, on every core, until it returns false.
@@ -56,6 +57,7 @@ func runSeeds(t *testing.T, trouble Trouble) (total Tally) {
 		transcript = t.Output()
 	}
 	var mu sync.Mutex
+	ran := 0
 	each(*seeds, func(seed uint64) bool {
 		result := Run(trouble, seed, transcript)
 		if result.Breach != nil {
@@ -64,15 +66,18 @@ func runSeeds(t *testing.T, trouble Trouble) (total Tally) {
 		mu.Lock()
 		defer mu.Unlock()
 		total.Add(result.Tally)
-		return true
+		if ran++; ran%10_000 == 0 {
+			t.Logf("%d seeds have run", ran)
+		}
+		return result.Breach == nil || string(result.Breach.Promise) != *until
 	})
-	t.Logf("%d seeds: %+v", *seeds, total)
+	t.Logf("%d seeds: %+v", ran, total)
 	return total
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
 	each(10, func(seed uint64) bool {
-		for _, trouble := range []Trouble{Faults, Overloads, Moderation, Staging} {
+		for _, trouble := range []Trouble{Faults, Overloads, Moderation, Staging, Logs, Heads} {
 			if a, b := Run(trouble, seed, nil), Run(trouble, seed, io.Discard); a.Digest != b.Digest || a.Tally != b.Tally {
 				t.Errorf("seed %d of the %s gave %+v, and then %+v", seed, trouble, a, b)
 			}

@@ -99,6 +99,8 @@ type process struct {
 	deferred     []func()
 	tasks        []*task
 	cpu          server
+	// wrote is its last write to the ledger, and told the last change that its watch was sent.
+	wrote, told mark
 }
 
 func (w *world) newProcess(h *host) *process {
@@ -146,6 +148,8 @@ type task struct {
 	stop  func()
 	yield func(struct{}) bool
 	done  bool
+	// decides says that it runs a batcher.
+	decides bool
 }
 
 // killed is the panic that unwinds a task whose process has died.

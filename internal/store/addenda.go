@@ -16,6 +16,7 @@ import (
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/recording/commitlog"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/room"
@@ -28,6 +29,7 @@ import (
 type intake struct {
 	kv                ledger.KV
 	catalog           *catalog.Catalog
+	heads             *commitlog.Reader
 	read              func(context.Context, feed.Ref) ([]byte, error)
 	write             func(context.Context, pack.Pack) error
 	now               func() clock.Time
@@ -44,6 +46,7 @@ type intake struct {
 func newIntake(kv ledger.KV, d duties, now func() clock.Time, log *slog.Logger, metrics prometheus.Registerer) *intake {
 	return &intake{
 		kv: kv, catalog: d.catalog, read: d.bucket.Read, write: d.bucket.Write, now: now, log: log,
+		heads:          &commitlog.Reader{Read: d.bucket.Read, Parallel: parallelPacks},
 		awaitWitnesses: func(context.Context) error { return nil },
 		format:         func() int { return format.Version },
 
@@ -210,6 +213,9 @@ func (in *intake) annex(ctx context.Context, id room.ID) (ledger.Annex, error) {
 		return ledger.Annex{}, err
 	case a.Seats != nil:
 		a.AirLog.AddPresent(*a.Seats)
+		live := ledger.Feed{Room: id, Head: a.Head}
+		_ = in.heads.Complete(ctx, in.kv, &live) // By the offsets of a checkpoint, some media is only saved twice.
+		a.Head.Offsets = live.Offsets
 	case a.Head.AirLog != feed.Ref{}:
 		a.AirLog.Whole = false
 		if err := in.readJSON(ctx, a.Head.AirLog, &a.AirLog); err != nil {

@@ -26,9 +26,6 @@ const (
 	// absentAfter is how long a store may be down before others take over its
 	// packs. A restart or an upgrade should move nothing.
 	absentAfter = 30 * time.Second
-	// restoreRate, in bytes a second, refills a disk faster than a thousand rooms
-	// fill it, and leaves it time for the packs that viewers wait for.
-	restoreRate = 128 << 20
 	// lastAuditTimeout is ample for what a drain has left out, and does not hold up a store that lacks much more.
 	lastAuditTimeout = 10 * time.Second
 )
@@ -49,12 +46,13 @@ type auditor struct {
 	absent  atomic.Pointer[error]
 	folders folderWatch
 	last    bool // No audit follows this one.
+	zones   zoneAudit
 }
 
 func newAuditor(s *store, w witness) *auditor {
 	return &auditor{
-		store: s, witness: w, pace: rate.NewLimiter(restoreRate, pack.MaxSize), downSince: map[string]time.Time{}, gapped: map[pack.Range]bool{},
-		lost: map[pack.Range]int{}, folders: folderWatch{versions: map[pack.Range]disk.Version{}},
+		store: s, witness: w, pace: rate.NewLimiter(maxRestoreRate, restoreBurst), downSince: map[string]time.Time{},
+		gapped: map[pack.Range]bool{}, lost: map[pack.Range]int{}, folders: folderWatch{versions: map[pack.Range]disk.Version{}},
 	}
 }
 
@@ -85,7 +83,9 @@ func (a *auditor) audit(ctx context.Context) error {
 	for _, packRange := range a.folders.changed(a.disk, a.last) {
 		a.diskState.auditAgain(packRange)
 	}
-	a.updateHomes(time.Now())
+	listed := a.mirror.Nodes(ledger.Store)
+	a.zones.begin(listed)
+	a.updateHomes(listed, time.Now())
 	plans, wanting, uncounted := a.survey(ctx)
 	if uncounted != nil {
 		a.metrics.wanting.Set(math.NaN())
@@ -116,6 +116,7 @@ func (a *auditor) audit(ctx context.Context) error {
 		a.caughtUp.Store(false)
 	} else if uncounted == nil {
 		a.caughtUp.Store(true)
+		a.zones.finish()
 	}
 	var covered []string
 	for _, s := range a.mirror.Nodes(ledger.Store) {
@@ -136,6 +137,7 @@ func (a *auditor) distrustDisk() {
 	a.caughtUp.Store(false)
 	a.covers.Store(nil)
 	a.metrics.wanting.Set(math.NaN())
+	a.zones.forget()
 	a.diskState.auditAllBut(nil)
 }
 
@@ -164,7 +166,7 @@ func (a *auditor) survey(ctx context.Context) (plans []rangePlan, wanting int, e
 		unsettled, failure := a.missingUnsettled(w)
 		wanting, err = wanting+len(unsettled), cmp.Or(err, failure)
 		// Later these are mostly third copies on their way, and can wait until they are settled.
-		if len(unsettled) > 0 && (a.last || !a.caughtUp.Load()) {
+		if len(unsettled) > 0 && (a.last || !a.caughtUp.Load() || a.zones.due()) {
 			plans = append(plans, rangePlan{packRange: pack.RangeOf(unsettled[0]), wanted: unsettled})
 		}
 	}
@@ -190,8 +192,8 @@ func (a *auditor) missingUnsettled(w ledger.Writer) (missing []feed.PackID, err 
 }
 
 // updateHomes finds the stores that count as homes. This one always does: as the home of no pack, it would seem whole.
-func (a *auditor) updateHomes(now time.Time) {
-	present := slices.DeleteFunc(a.mirror.Nodes(ledger.Store), func(s ledger.Node) bool {
+func (a *auditor) updateHomes(listed []ledger.Node, now time.Time) {
+	present := slices.DeleteFunc(slices.Clone(listed), func(s ledger.Node) bool {
 		if s.State != ledger.Down || s.Name == a.name {
 			delete(a.downSince, s.Name)
 			return false
@@ -257,7 +259,7 @@ func has[T cmp.Ordered](sorted []T, v T) bool {
 }
 
 func (a *auditor) isHome(id feed.PackID) bool {
-	return slices.ContainsFunc(bucket.Homes(id, a.present), func(s ledger.Node) bool { return s.Name == a.name })
+	return bucket.IsHome(id, a.present, a.name)
 }
 
 // restoreAll returns how many of the packs are still to be had from some store, how many from none,
@@ -308,7 +310,7 @@ func (a *auditor) restore(ctx context.Context, id feed.PackID) error {
 	a.diskState.cleared(id)
 	a.eraser.arrived(id)
 	a.metrics.restored.Inc()
-	return a.pace.WaitN(ctx, len(data))
+	return a.awaitTurn(ctx, len(data))
 }
 
 // noPeerLists tells a pack that is gone from one whose copies are all damaged. Only the first can be given up by a recovery.
@@ -319,30 +321,6 @@ func (a *auditor) noPeerLists(ctx context.Context, id feed.PackID) bool {
 		}
 	}
 	return true
-}
-
-// shed deletes the copies that were made while a home was away, or before it
-// joined. Stores may disagree on who is present, so one yields only to three
-// that hold the pack and outweigh it. The three weightiest holders never do.
-func (a *auditor) shed(ctx context.Context, packRange pack.Range, ids []feed.PackID) error {
-	if len(ids) == 0 {
-		return nil
-	}
-	holdings := a.listPeers(ctx, packRange)
-	var err error
-	for _, id := range ids {
-		homes := bucket.Homes(id, a.present)
-		lighter := func(s ledger.Node) bool { return bucket.Weight(id, s.Name) <= bucket.Weight(id, a.name) }
-		lacking := func(s ledger.Node) bool { return !has(holdings[s.Name], id.Seq) }
-		switch {
-		case len(homes) < bucket.Copies || slices.ContainsFunc(homes, lighter):
-		case slices.ContainsFunc(homes, lacking):
-			a.diskState.auditAgain(packRange)
-		default:
-			err = errors.Join(err, a.delete(id, a.disk.Delete, a.metrics.shed))
-		}
-	}
-	return err
 }
 
 // listPeers returns what each other store that is up and answers has in a pack range.

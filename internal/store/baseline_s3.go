@@ -12,6 +12,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/recording/bucket"
 	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/recording/commitlog"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/room"
@@ -93,7 +94,11 @@ func (n *neededPacks) addRecordings(ctx context.Context) error {
 	}
 	tree, heads := catalog.New(n.read), map[room.ID]feed.Head{}
 	var inLedger []room.ID
+	logs := &commitlog.Reader{Read: n.read}
 	for _, f := range feeds {
+		if err := logs.Complete(ctx, n.kv, &f); err != nil {
+			return err
+		}
 		inLedger, heads[f.Room] = append(inLedger, f.Room), f.Head.Head
 	}
 	ids, err := tree.EndedBefore(ctx, current.Root, math.MaxInt64, inLedger)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -32,7 +33,8 @@ type cell struct {
 	mirror *ledger.Mirror
 	stores []*member
 	client *bucket.Disks
-	refs   []feed.Ref // of each pack's last entry
+	zones  map[string]string // by store; one that is left out has a zone of its own
+	refs   []feed.Ref        // of each pack's last entry
 }
 
 type member struct {
@@ -105,7 +107,8 @@ func (c *cell) listenAs(name string) net.Listener {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	c.must(err)
 	c.t.Cleanup(func() { l.Close() })
-	_, err = ledger.Register(c.t.Context(), c.kv, ledger.Node{Name: name, Role: ledger.Store, Zone: name, Addr: l.Addr().String()})
+	record := ledger.Node{Name: name, Role: ledger.Store, Zone: cmp.Or(c.zones[name], name), Addr: l.Addr().String()}
+	_, err = ledger.Register(c.t.Context(), c.kv, record)
 	c.must(err)
 	c.mirror.Apply(c.kv.Since(ledger.StatePrefix, c.mirror.Rev()))
 	return l

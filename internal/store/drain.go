@@ -35,7 +35,7 @@ func (s *store) dispensable(ctx context.Context) error {
 	if s.generation > 1 && !s.compared.Load() {
 		return errors.New("this disk has yet to be compared with what the last recovery found")
 	}
-	need := min(bucket.Quorum, len(s.mirror.Nodes(ledger.Store))-1)
+	need := ledger.QuorumWithoutOne(s.mirror.Nodes(ledger.Store))
 	packRanges, err := s.disk.Ranges()
 	if err != nil {
 		return err
@@ -53,20 +53,23 @@ func (s *store) dispensable(ctx context.Context) error {
 	return err
 }
 
-func (s *store) heldElsewhere(ctx context.Context, w ledger.Writer, packRange pack.Range, need int) error {
+func (s *store) heldElsewhere(ctx context.Context, w ledger.Writer, packRange pack.Range, need ledger.Quorum) error {
 	seqs, err := s.List(packRange)
-	holdings := s.listPeers(ctx, packRange)
+	holdings, stores := s.listPeers(ctx, packRange), s.mirror.Nodes(ledger.Store)
 	for _, seq := range seqs {
+		holders := slices.DeleteFunc(slices.Clone(stores), func(other ledger.Node) bool { return !has(holdings[other.Name], seq) })
+		if need.MetBy(holders) || seq >= w.Settled && w.Closed {
+			continue
+		}
 		var lacking []string
-		for name, theirs := range holdings {
-			if !has(theirs, seq) {
-				lacking = append(lacking, name)
+		for _, other := range stores {
+			if _, answered := holdings[other.Name]; answered && need.HelpedBy(holders, other) {
+				lacking = append(lacking, other.Name)
 			}
 		}
-		if id, copies := packRange.Pack(seq), len(holdings)-len(lacking); copies < need && (seq < w.Settled || !w.Closed) {
-			err = errors.Join(fmt.Errorf("pack %s is on %d other stores that are up, and must be on %d", id, copies, need),
-				s.passOn(ctx, id, lacking))
-		}
+		id := packRange.Pack(seq)
+		err = errors.Join(fmt.Errorf("pack %s is on %d other stores that are up, and must be on %v", id, len(holders), need),
+			s.passOn(ctx, id, lacking))
 	}
 	return err
 }

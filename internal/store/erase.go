@@ -28,8 +28,10 @@ type rangeVisit struct {
 type packVisit struct {
 	id    feed.PackID
 	rooms []catalog.Key
-	// others says that the pack has entries which are no room's.
-	others bool
+	// others says that the pack has entries which are no room's, besides the directory that any pack of a log has.
+	others, directory bool
+	// held says that only its directory is left, which a reader may still need.
+	held bool
 	// erased says that the pack had a deleted room, and spent that it had nothing else.
 	erased, spent bool
 	err           error
@@ -100,19 +102,32 @@ func (e *eraser) erasePacks(ctx context.Context, packs []*packVisit) {
 		var entries []pack.Entry
 		entries, p.err = pack.ReadTable(ctx, p.id, e.storage.tail)
 		p.rooms = roomsIn(entries)
-		p.others = slices.ContainsFunc(entries, func(e pack.Entry) bool { return e.Room == "" && e.Kind != pack.Erased })
+		p.others = slices.ContainsFunc(entries, func(e pack.Entry) bool {
+			return e.Room == "" && e.Kind != pack.Erased && e.Kind != pack.Directory
+		})
+		p.directory = slices.ContainsFunc(entries, func(e pack.Entry) bool { return e.Kind == pack.Directory })
 	})
 	var rooms []catalog.Key
 	for _, p := range packs {
 		rooms = append(rooms, p.rooms...)
 	}
 	gone, err := e.deletions.Among(ctx, e.index.unknown(rooms))
-	var shared []*packVisit
+	var bare []feed.PackID
 	for _, p := range packs {
 		held := len(p.rooms)
 		p.rooms, p.err = slices.DeleteFunc(p.rooms, func(k catalog.Key) bool { return gone[k] }), cmp.Or(p.err, err)
 		p.erased = len(p.rooms) < held
-		if p.spent = p.erased && len(p.rooms) == 0 && !p.others; p.erased && !p.spent {
+		if p.spent = (p.erased || p.directory) && len(p.rooms) == 0 && !p.others; p.spent && p.directory && p.err == nil {
+			bare = append(bare, p.id)
+		}
+	}
+	e.holdNeeded(ctx, bare)
+	var shared []*packVisit
+	for _, p := range packs {
+		if p.spent && p.directory && e.held[p.id] {
+			p.spent, p.held = false, true
+		}
+		if p.erased && !p.spent {
 			shared = append(shared, p)
 		}
 	}
@@ -123,9 +138,10 @@ func (e *eraser) erasePacks(ctx context.Context, packs []*packVisit) {
 }
 
 func roomsIn(entries []pack.Entry) (rooms []catalog.Key) {
-	for i, e := range entries {
-		if e.Room != "" && (i == 0 || e.Room != entries[i-1].Room) {
-			rooms = append(rooms, catalog.KeyOf(e.Room))
+	seen := map[room.ID]bool{"": true}
+	for _, e := range entries {
+		if !seen[e.Room] {
+			seen[e.Room], rooms = true, append(rooms, catalog.KeyOf(e.Room))
 		}
 	}
 	return rooms
@@ -141,6 +157,7 @@ func (e *eraser) finish(ctx context.Context, v *rangeVisit) (err error) {
 		case errors.Is(p.err, fs.ErrNotExist):
 		case p.err != nil:
 			err = cmp.Or(err, fmt.Errorf("look for deleted recordings in pack %s: %w", p.id, p.err))
+		case p.held: // No summary covers it, so that it is found again after a restart.
 		case p.spent:
 			spent = append(spent, p.id.Seq)
 		default:

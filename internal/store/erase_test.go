@@ -32,6 +32,8 @@ type history struct {
 	packs     map[uint64][][]byte // by writer
 	summaries map[pack.Range][]byte
 	work      work
+
+	unwitnessed bool
 }
 
 type work struct{ pages, lists, tables, summaries int }
@@ -82,6 +84,7 @@ func (h *history) add(writer uint64, kind pack.Kind, ids ...room.ID) feed.PackID
 // start runs a new eraser until it has nothing to do, and returns what that took.
 func (h *history) start() work {
 	h.e = newEraser(h.kv, catalog.New(h.Read), h, eraseLimits{atOnce: 8, rewrites: 8, rate: rate.Inf}, 1, slog.New(slog.DiscardHandler))
+	h.e.witness = h.witness
 	for writer, packs := range h.packs {
 		h.e.found(rangesOf(writer, 0, uint64(len(packs))), packSet{})
 	}

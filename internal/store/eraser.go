@@ -65,6 +65,7 @@ type eraseLimits struct {
 // so it costs what the recording is long, whatever else is kept.
 type eraser struct {
 	eraseLimits
+	bareDirectories
 	catalog    *catalog.Catalog
 	deletions  *catalog.Deletions
 	storage    storage
@@ -99,7 +100,8 @@ type rangeTask struct {
 func newEraser(kv ledger.KV, c *catalog.Catalog, s storage, limits eraseLimits, generation uint64, log *slog.Logger) *eraser {
 	return &eraser{
 		eraseLimits: limits, catalog: c, deletions: catalog.NewDeletions(kv, c), storage: s, log: log, generation: generation,
-		pace: rate.NewLimiter(limits.rate, pack.MaxSize), index: roomIndex{runs: map[catalog.Key][]rangeRun{}},
+		bareDirectories: bareDirectories{kv: kv, held: map[feed.PackID]bool{}},
+		pace:            rate.NewLimiter(limits.rate, pack.MaxSize), index: roomIndex{runs: map[catalog.Key][]rangeRun{}},
 		open: map[pack.Range]*summary{}, due: map[pack.Range]packSet{},
 		indexed: map[pack.Range]uint32{}, deleted: map[pack.Range][]catalog.Key{},
 	}
@@ -175,6 +177,10 @@ func (e *eraser) erase(ctx context.Context) (err error) {
 			e.changed(task.packRange, task.reread)
 		}
 	}()
+	released, err := e.takeReleased(ctx)
+	for _, id := range released {
+		e.arrived(id)
+	}
 	for began, more := time.Now(), true; more && len(failed) < 4*rangesAtOnce && time.Since(began) < maxPass; {
 		if err := e.followDeletions(ctx); err != nil {
 			return err

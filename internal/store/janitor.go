@@ -57,7 +57,7 @@ func janitorDuties(n *node.Node, cfg Config) (duties, error) {
 	}
 	team := func() team { return teamOf(n.Name, n.Mirror) }
 	j := newJanitor(n.Ledger, s3, team, cfg.limit(bucketLimits), n.Ledger.Superblock().RecoveryGeneration, n.Log)
-	j.witness = n.CallStores
+	j.witness, j.eraser.witness = n.CallStores, n.CallStores
 	j.eraser.publish(n.Metrics)
 	settler := newSettler(n.Ledger, func(writer uint64) uint64 { return j.visit(writer).reach })
 	// These two share the visits, so they take turns.

@@ -8,6 +8,7 @@
 //   - has the ledger decide whether each pack is kept, or void because it was never committed, and deletes the void ones;
 //   - copies from its peers the kept packs that it lacks, and scrubs its disk for corruption;
 //   - moves the heads of ended rooms from the ledger to the catalog;
+//   - has the ledger forget the mixers' logs that no head names any more;
 //   - erases deleted recordings from their packs.
 //
 // In a cell on S3 a store has no disk, and does only background work.
@@ -106,7 +107,9 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	archiver.wall = func() clock.Time { return clock.At(n.Wall()) }
 	deleter := archiver.deleter
 	archive := chore(archiver.archive).onDuty(n.Name, n.Mirror, archiveEvery)
-	for _, c := range append(d.chores, archive, archiver.time.watch, finishDeletions(n.Ledger, deleter).onDuty(n.Name, n.Mirror, round)) {
+	sweepLogs := chore(func(ctx context.Context) error { return ledger.SweepLogs(ctx, n.Ledger) }).onDuty(n.Name, n.Mirror, archiveEvery)
+	finish := finishDeletions(n.Ledger, deleter).onDuty(n.Name, n.Mirror, round)
+	for _, c := range append(d.chores, archive, archiver.time.watch, finish, sweepLogs) {
 		chores.Go(func() { c.repeat(working, n) })
 	}
 	if cfg.Retention > 0 {
@@ -137,6 +140,9 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 	}
 	n.Unready, n.Disk = s.unready, node.Disk{ID: s.disk.ID(), HoldsPacks: s.diskState.hasHeldPacks()}
 	auditor := newAuditor(s, n.CallStores)
+	s.eraser.witness = n.CallStores
+	auditor.zones = zoneAudit{record: n.Ledger}
+	publishZoneAudit(n)
 	chores := []chore{newSettler(s.kv, s.diskState.reachOf).settle, auditor.audit, newScrubber(s).scrub, s.eraser.erase, s.tendDisk}
 	chores = append(chores, chore(auditor.forgetVoids).every(forgetEvery))
 	s.eraser.publish(n.Metrics)

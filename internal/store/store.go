@@ -35,10 +35,11 @@ var errBehind = errors.New("the disk is too far behind")
 
 // A store is the role on a disk.
 type store struct {
-	covers       atomic.Pointer[[]string] // See heartbeat.Report.
-	writeFailure atomic.Pointer[error]    // Why the disk failed the latest pack, unless it was only full.
-	caughtUp     atomic.Bool              // The last audit found or copied every pack that belongs here and that any store has.
-	lostPack     atomic.Pointer[error]    // It names a pack that belongs here, and that is on no store.
+	covers       atomic.Pointer[[]string]      // See heartbeat.Report.
+	writeFailure atomic.Pointer[error]         // Why the disk failed the latest pack, unless it was only full.
+	caughtUp     atomic.Bool                   // The last audit found or copied every pack that belongs here and that any store has.
+	lostPack     atomic.Pointer[error]         // It names a pack that belongs here, and that is on no store.
+	leaving      atomic.Pointer[[]feed.PackID] // The surplus copies that are about to be shed.
 	recoveryCheck
 
 	name   string
@@ -124,7 +125,7 @@ func (s *store) Write(id feed.PackID, generation uint64, r io.Reader, size int, 
 		start(name, func() error { return s.peers.Pass(s.ctx, name, pack.Pack{ID: id, Chunks: [][]byte{buf.Data}}) })
 	}
 	start(s.name, func() error { return s.save(id, buf.Data) })
-	return copies, nil
+	return s.peers.ZonesFirst(append(onward, s.name), copies), nil
 }
 
 func (s *store) save(id feed.PackID, data []byte) error {
@@ -195,11 +196,15 @@ func (s *store) Fetch(id feed.PackID, use func([]byte)) error {
 	return nil
 }
 
-// List implements [bucket.Server]. It leaves out the copies known to be damaged,
+// List implements [bucket.Server]. It leaves out the copies that are known to be damaged or about to be shed,
 // since the asker means to rely on them.
 func (s *store) List(packRange pack.Range) ([]uint64, error) {
+	leaving := s.leaving.Load() // This comes first, or a copy could be listed, shed and forgotten in between.
 	seqs, err := s.disk.List(packRange)
-	return slices.DeleteFunc(seqs, func(seq uint64) bool { return s.diskState.isDamaged(packRange.Pack(seq)) }), err
+	return slices.DeleteFunc(seqs, func(seq uint64) bool {
+		id := packRange.Pack(seq)
+		return s.diskState.isDamaged(id) || leaving != nil && slices.Contains(*leaving, id)
+	}), err
 }
 
 func (s *store) lacks(id feed.PackID) error {

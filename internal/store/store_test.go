@@ -42,6 +42,32 @@ func TestASilentStoreStopsNeitherWritesNorReads(t *testing.T) {
 	c.converge(three)
 }
 
+// No store has the whole pack sound, and one is silent. Each read must still find its own entry.
+func TestReadsOfOnePackAtOnceEachFindASoundCopy(t *testing.T) {
+	c := newCell(t, 3)
+	b, refs := pack.NewBuilder(feed.PackID{Writer: writer}), make([]feed.Ref, 100)
+	for i := range refs {
+		refs[i] = b.Add(pack.Label{Room: "r", Kind: pack.Part, Part: feed.Part(i)}, []byte(strings.Repeat("x", i+1)))
+	}
+	p := b.Finish()
+	for i, m := range c.stores {
+		c.must(c.client.Pass(t.Context(), m.name, p))
+		c.start(i, m.dir, Config{}) // so that reads come from the disks
+	}
+	c.refs = refs[:1]
+	for i, ref := range refs {
+		c.rot(1+i%2, 0, ref.Offset)
+	}
+	c.silence(0)
+	c.must(atOnce(len(refs), len(refs), func(i int) error {
+		data, err := c.client.Read(t.Context(), refs[i])
+		if err == nil && len(data) != i+1 {
+			t.Errorf("read %d gets %q", i, data)
+		}
+		return err
+	}))
+}
+
 func TestASilentStoreIsReported(t *testing.T) {
 	c := newCell(t, 3)
 	c.silence(1)

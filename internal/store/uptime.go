@@ -46,6 +46,7 @@ func (k *timekeeper) watched(rev int64) time.Duration {
 }
 
 // stalledAfter is how far a feed must be from live before its room is asked whether it has ended.
+// A checkpoint in a head key is mostly that old. Asking costs less than finding the committed head would, and gives the same answer.
 const stalledAfter = 5 * time.Second
 
 // readEnded returns the feeds in the ledger that have closed, and the stalled ones whose rooms have ended.

@@ -2,12 +2,10 @@ package store
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/recording/bucket"
 	"kiteline.dev/kiteline/internal/recording/pack"
 )
 
@@ -39,14 +37,12 @@ func (a *auditor) forgetVoids(ctx context.Context) error {
 		}
 	}
 	voids.Emptied[a.name] = voids.Rev
-	needed, upTo := min(bucket.Quorum, max(1, len(stores))), map[string]int64{}
-	for _, s := range stores {
-		if s.State != ledger.Down {
-			upTo[s.Name] = voids.Emptied[s.Name]
-		}
+	up, upTo := slices.DeleteFunc(slices.Clone(stores), func(s ledger.Node) bool { return s.State == ledger.Down }), voids.Rev
+	for _, s := range up {
+		upTo = min(upTo, voids.Emptied[s.Name])
 	}
-	if len(upTo) >= needed {
-		err = ledger.ForgetVoids(ctx, a.kv, voids.UpTo(slices.Min(slices.Collect(maps.Values(upTo)))))
+	if len(up) > 0 && ledger.QuorumOf(stores).MetBy(up) {
+		err = ledger.ForgetVoids(ctx, a.kv, voids.UpTo(upTo))
 	}
 	if err != nil || len(packRanges) == 0 {
 		return err

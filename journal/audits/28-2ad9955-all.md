@@ -3,7 +3,7 @@
 `go run ./audit --runs all --seed 7301 --jobs 11 --duration 45s`, on 29 cores: the rounds and every drill but `peak`. 21 of the 82 were starved. No part or speech was lost or changed. None was run again.
 
 - **`single-sweep`** was not starved. The audit's speaker draws a control node for each offer, and drew the one that was deaf to the relays four times. It connected after 3.1 s, and was in the feed from the first packet that the host heard.
-- **`recover-rewind`** was starved. One change had no definite answer for the audit's 60 s, which is about the minute for which [a recovery answers `unavailable`](../../docs/operating.md). We did not read the answers themselves.
+- **`recover-rewind`** was starved. One change had no definite answer for the audit's 60 s, which is about the minute for which [a recovery answers `unavailable`](../../docs/operations/operating.md). We did not read the answers themselves.
 - **`budgets`**, **`cells`** and the time limits of the **rounds** were starved, and we did not trace them. `cells` failed in the same way in run 25, and passed with enough cores in run 27.
 
 | | promise | result | evidence | not checked by any run |

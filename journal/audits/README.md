@@ -35,6 +35,7 @@ Failed runs are kept too. Each is a subset of the drills. Runs 20 to 24 together
 | [28](28-2ad9955-all.md) | 2ad9955 | 80 | P26, P41, P60, P67, P70 | 9 |
 | [29](29-b765269-all.md) | b765269 | 54 | P1, P2, P6, P8, P9, P10, P11, P13, P15, P18, P19, P20, P27, P28, P30, P36, P37, P38, P41, P44, P53, P54, P60, P63, P64, P70, P78, P84, P87, P100, P101, P103 | 24 |
 | [33](33-34bcf221-all.md) | 34bcf221 | 103 | P6, P16, P21, P44, P64, P84, P100, P123, P124, P145 | 32 |
+| [34](34-360373b4-all.md) | 360373b4 | 110 | P6, P16, P21, P44, P65, P82, P100, P114, P116, P124 | 61 |
 
 Three runs on d6335ee came before the command, and so have no table. `chaos` (seed 4102) failed `recordings` twice: a list showed an ended room as live.
 The rounds (4101) and `cells-chaos` (4103) were starved, and we stopped them before they were judged.
@@ -51,6 +52,8 @@ each passed once, and failed at seed 5101 with a lag of over 300 ms (`aligned`, 
 
 [Run 33](33-34bcf221-all.md) is the whole audit, with rolling upgrades, disposable nodes and far relays. It lists what is still open.
 
+[Run 34](34-360373b4-all.md) is the whole audit of the commit logs, with takeovers and zones. Nothing announced was lost. It found two open defects at relays that are cut off, and neither loses speech from a room with a quarantine.
+
 [The verdicts of mixers and stores](verdicts-at-mixers-and-stores.md) lost and leaked nothing in 1,150 random histories of a seat.
 [The gates, the recovery's mends and the edges' leases](gates-recovery-and-leases.md) had an independent check, which found no defect and missed one.
 
@@ -63,3 +66,15 @@ each passed once, and failed at seed 5101 with a lag of over 300 ms (`aligned`, 
 
 
 [A check of seats and hand-overs](seats-and-hand-overs.md) found no lost seat, one way to lock a new host out, which is fixed, and one limit.
+[The quorums by zone](quorums-by-zone.md) were read, and tried with random faults. No acknowledged pack was in one zone.
+[The API nodes](api-nodes.md) were read, and run through the loss of a zone. An older client could be left with one URL, which is mended.
+[The replay queue and the succession of mixers](replays-and-succession.md) went through random takeovers. A reading found one way to lose an encoder's audio, which is fixed.
+[The commit log](the-commit-log.md) was read for a way to break its invariants. That found none, and four ways to stall, which are mended.
+[Health by harm](health-by-harm.md) was tried with deaths, drains and a clock that is set back. That found two ways to leave a late relay unrelieved.
+[The mixers' deadlines and the edges' late rooms](deadlines-and-late-rooms.md) were tried with cuts, lost hints and repeated outages. That found nothing.
+[The deferred writes of the packet log](power-loss-in-a-takeover.md) went through 900 takeovers in which both relays lost power. Nothing was lost.
+
+[A check of the relay's proof of its seats](proof-of-seats.md) found no leak and no loss, and one way to quarantine muted speech.
+[The changed checkers and the ledger's trimmed log](changed-checkers-and-the-trimmed-log.md) were read for strictness and for losses. No older test is weaker, and two open defects were missing from the known issues.
+[The commit log on real nodes](the-log-under-faults.md) went through overlapping faults of mixers, stores and control, under many kicks. Nothing announced was lost, and no kicked speaker was heard.
+[The upgrade to commit logs](the-upgrade-to-logs.md) passed on quiet cores. A reading found one fault of a relay that goes back, which is fixed, and a run on one core left a short loss untraced.

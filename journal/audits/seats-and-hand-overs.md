@@ -18,7 +18,7 @@ A successor who moves to another device still needs the address from their first
 
 **The client with no name.** The service cannot tell such a client from any other holder of its token. So a former host can `leave` for it, join under a name, and claim a token.
 Refusing that leave would keep a speaker on air who asks to go, and refusing the next join would leave an honest successor no way to their role. The studio and both packages name their clients,
-and [the manual](../../docs/users.md#tokens-that-a-former-host-has-seen) now states the limit.
+and [the manual](../../docs/guides/users.md#tokens-that-a-former-host-has-seen) now states the limit.
 
 The random histories first seemed to lose the seat in 15 of 30 runs. That was the test's own fault: the Go client repeats a leave that waits, until the later client's 20 s are over.
 The test that is kept runs 12 histories, and waits until control has recorded each connection, so that a slow machine cannot fail it.

@@ -16,3 +16,5 @@ The next run lost 0.6 s of such a backlog all the same: the relay had logged it 
 **Not covered.** News that takes over 3 s longer than the cutoff.
 
 **Test.** `go test ./internal/relay -run 'JustBeforeItHeard|IsLoggedOnce'`, `go test ./internal/mixer -run MissedTheCutoff`.
+
+**Role.** Relay.

@@ -23,3 +23,5 @@ SIGTERM can take up to 40 s in an outage. Speed was not measured.
 
 **Test.** `TestABacklogOutlives...` and `TestAMixerThatIsAskedToStopMixesThroughAnOutageOfControl` in e2e, `copies_test.go` in the publisher, and the spool's own. The simulation has a spool too, and lets a head
 hold another epoch's part only if its own epoch was offered that copy.
+
+**Role.** Relay.

@@ -28,3 +28,5 @@ Any further change showed before its time, in the recording too. Four layouts in
 **Cost.** Only past the bound: one more key for each write, one read by the mixer, and a round of 25 ms before that mixer has the change. A mixer or a control node of format 8 knows only the looks in the seats, so during an upgrade a backlog can still get a later look.
 
 **Test.** `TestABacklogOfManyChangesIsDrawnAsTheRoomLookedAtEachTime` in e2e makes eight layouts while no mixer runs.
+
+**Role.** Mixer.

@@ -28,3 +28,5 @@ At 10 Mbit/s the first rule made no difference that 24 runs could show, and it w
 
 The second rule was not run alone. Its cost, by reasoning: if every write takes seconds, parts wait for one more write during that minute.
 The tests are `TestAfterAVoidNoWriteStartsBesideOneThatWasOvertaken` and `TestAfterAVoidSlowWritesOfSmallPacksStayOneAtATime`.
+
+**Role.** Mixer.

@@ -24,3 +24,5 @@ A successor that has adopted a backlog's descriptions knows both things. It [doe
 **Cost.** In an outage a mixer sends its feeds twice where it sent them once, and the edges write them to their folders. A takeover of a feed that is over 2 s behind waits up to 250 ms for an edge that does not answer. Every relay archives all of its rooms in an outage of the stores, as it did in one of control. Speed was not measured.
 
 **Test.** `TestABacklogOutlivesBothMixersThatHoldIt` in `e2e`, and `TestAnEdgeHasTheCopiesOfTwoMixersThatAreAway` in the spool. `TestABacklogOutlivesAllThreeNodesThatHoldIt` in `e2e`, and `TestOnlyACommitMakesPacketsSafe` in the mixer.
+
+**Role.** Mixer.

@@ -11,3 +11,5 @@
 **Cost.** A drain takes one more audit, of 10 s at most. If that fails, the store says in its log that its folder is no complete backup.
 
 **Test.** `TestADrainEndsWithThePacksThatAreNotSettledYet` in `internal/store`.
+
+**Role.** Store.

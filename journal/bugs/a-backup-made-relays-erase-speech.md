@@ -15,3 +15,5 @@ To refuse the upload would keep the speech too. But if the stores never turned u
 **Cost.** Such a room's id is used, and it is listed among the recordings. To delete it deletes the whole room, also a feed that turns up later. A relay that has no attestation, since it had no overdue media or was cut off from the ledger, still lets go unless another has handed in first.
 
 **Test.** `TestAttestedSpeechOfARoomThatTheCellHasLostIsSavedUntilItIsDeleted` and `TestARoomThatTheCellHasLostExpiresNoSoonerThanItsOwnRetention`.
+
+**Role.** Store.

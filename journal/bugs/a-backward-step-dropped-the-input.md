@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAMixerLivesThroughABackwardStepOfTheClockAfterARevocation` in the mixer.
+
+**Role.** Mixer.

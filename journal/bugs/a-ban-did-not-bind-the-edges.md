@@ -23,3 +23,5 @@ in three runs of `go test ./internal/wire/token -bench .` on four busy cores. A 
 **TURN credentials** are not mended. Shortening their life to minutes would bound the abuse, but every client that reads them once, as the manual says, would fail at its next change of relay. They are now [a known issue](../../docs/limits.md#turn-credentials-outlast-a-kick).
 
 **Test.** `TestABanBindsAtTheEdgesOfEveryCell` in e2e, `TestABanPassesSilentAndStaleSourcesAndOutlastsThemAll` and `TestAViewersTokenNamesItsUserThroughARotation`.
+
+**Role.** Edge.

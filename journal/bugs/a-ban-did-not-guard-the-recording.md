@@ -19,9 +19,11 @@ A lookup is renewed after 10 s and expires after 20, which is less than the 30 s
 **Cost.** The first request for a room waits for one more read, and each watched room with tokens costs one every 10 s at each edge. A private room's ban waits for one write to the stores. One optional field.
 Admitting a request took 565, 442 and 500 ns, where it had taken 357, 368 and 314 (`go test ./internal/edge -bench Admitting`, alternately, on busy cores). A whole request costs about 25 µs.
 Rooms that ended under an earlier build have no bans on record. A ban cannot be lifted after the end, but a token with no user still admits anyone.
-That includes every token that 0.6.0 made. Its nonce is random and nothing was recorded, so no server can tell whose it is. [The upgrade](../../docs/operating.md#upgrading) has a step for that.
+That includes every token that 0.6.0 made. Its nonce is random and nothing was recorded, so no server can tell whose it is. [The upgrade](../../docs/operations/upgrading.md) has a step for that.
 
 **Test.** `TestABanBindsFromAnEdgesFirstRequestAndGuardsTheRecording` in edge, `TestABanOutlastsItsRoom` in control, and `TestABanGuardsTheRecordingOfARoomThatARecoveryEnded` in e2e.
 
 **A gap in that fix,** found by an independent test of it. Only the request saved a verdict in the stores. One that was made in their outage, or by a node of 0.6.0, was missed, so a recovery dropped a ban and revived a lifted one.
 A private room's mixer now saves the whole list with its next pack whenever that has changed, and a whole list voids older verdicts. That is up to 40 KB a change. `TestAWholeListOfBansMendsMissedVerdictsInAnyOrder` shows the merging, and the end-to-end test now has such an unban.
+
+**Role.** Edge.

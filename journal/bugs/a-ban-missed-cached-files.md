@@ -13,3 +13,5 @@
 **Cost.** Behind a plain cache, replays under a shared token are fetched again after 10 s. Live viewers, and all behind `varnish-private.vcl`, cost the same as before. What a cache has kept from an earlier build stays for its old lifetime.
 
 **Tests.** `TestABanReachesWhatNginxHasCached` in e2e, and `TestNoCacheMayKeepAnAnswerPastItsToken` in internal/edge.
+
+**Role.** Edge.

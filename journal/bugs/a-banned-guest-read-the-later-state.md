@@ -11,3 +11,5 @@
 **Cost.** Such a client misses the events before its kick.
 
 **Test.** `TestAKickedGuestIsShownNothingLaterHoweverFarBehind` in control.
+
+**Role.** Control.

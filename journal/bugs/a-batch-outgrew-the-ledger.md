@@ -16,3 +16,5 @@ until the room at fault is alone. That room gets `unavailable`, and a warning is
 
 **Test.** `TestValidRequestsCannotStopEveryRoomsChanges` and `TestAViewerCannotStopKicksInOtherRooms` in e2e.
 `TestARoundOfTheLargestRoomsFitsInATransaction` and `TestOnlyTheRoomAtFaultFailsInARoundThatTheLedgerRefuses`.
+
+**Role.** Control.

@@ -13,3 +13,5 @@
 **Cost.** A destination that is still behind after 7.5 s loses what its socket holds and the rest of that segment, and so does one whose feed stands still for as long. They had up to 15 s. After the whole wait, a lone edge has about 2 s to start again. The systemd unit waits 1 s.
 
 **Test.** `TestABlockedDestinationCostsTheOthersNoFrameWhenTheOnlyEdgeRestarts` in internal/rtmp/restream. Without the fix the stream jumps by 11.067 s.
+
+**Role.** Edge.

@@ -15,3 +15,5 @@ name. [A batch is bounded in bytes](a-batch-outgrew-the-ledger.md) too.
 **Cost.** Each body is scanned twice more; not measured. A client that spelled a field in another case now gets 400.
 
 **Test.** `TestOneViewerCannotStopEveryRoomsChanges` in e2e, and `TestNoRouteTakesAFieldTwice`.
+
+**Role.** Control.

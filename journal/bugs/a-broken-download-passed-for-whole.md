@@ -13,3 +13,5 @@
 **Cost.** Over HTTP/1.0 alone, twice the reads, and the first byte waits for the first pass.
 
 **Test.** `TestOverHTTP10ADownloadIsWholeOrAnError` in internal/control.
+
+**Role.** Control.

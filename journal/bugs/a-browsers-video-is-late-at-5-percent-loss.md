@@ -10,3 +10,5 @@
 ULPFEC on the uplink met both targets, and held two senders of six at 180p for a whole run. That is worse, and we removed it.
 
 **Test.** `TestChromiumsVideoIsInTimeAtFivePercentLoss` in e2e, expected to fail by chance.
+
+**Role.** Relay.

@@ -20,3 +20,5 @@ We weighed a counter that the ledger and the bucket both hold. It misses a repli
 Packs of formats 2 and 3 need [a baseline](old-packs-were-not-audited.md) in a cell that had erased any. Format: the objects `absent/`, and the keys `packs/lacking/` and `packs/unaudited`.
 
 **Test.** `TestAFailoverOfTheBucketsHostIsNoticed` in `e2e`, and internal/store/audit_s3_test.go.
+
+**Role.** Store.

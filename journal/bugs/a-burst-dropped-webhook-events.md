@@ -21,3 +21,5 @@ Those are three alternating runs of `go test ./internal/control -run NONE -bench
 
 **Test.** In control, `TestAReceiverFarBehindGetsEveryEventInOrder`, `TestTheOutboxNamesTheUsersWhomAChangeRemovesOnItsWay` and `TestAFullRoundOfTheLargestChangesFitsOneTransactionWithItsOutbox`.
 `TestARoomIsNotRetiredWhileItsReceiverIsCatchingUp` in placement, and `TestAnOutboxThatAnOlderControlNodeHasLeftGoesWithTheHead` in the store.
+
+**Role.** Control.

@@ -9,3 +9,5 @@
 **Cost.** That memory, for the 1.6 s until the log is overdue.
 
 **Test.** `go test ./internal/relay/packetlog -run KeepsABurst`.
+
+**Role.** Relay.

@@ -14,3 +14,5 @@ At that rate a layer is often silent for over 300 ms, and a slot seemed to chang
 That is within what the middle step has differed by, and adds no frames, so we did not keep it.
 
 **Test.** `TestBrowsersGetTheLayerOfABusyCameraThatTheirDownlinkCarries` in e2e, expected to fail by chance.
+
+**Role.** Relay.

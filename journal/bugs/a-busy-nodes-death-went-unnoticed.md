@@ -13,3 +13,5 @@ before they turned to another. They are to hear of a kick within 5 s.
 not measured.
 
 **Test.** `TestAClientLeavesABusyNodeWithinFiveSecondsOfItsDeath`.
+
+**Role.** Control.

@@ -11,3 +11,5 @@
 **Cost.** Such a sender makes a keyframe about every 5 s, where it made one every 20. One that ignores requests and has a longer GOP is asked every 1.55 s for the rest of it.
 
 **Test.** `TestACameraThatSendsKeyframesOnRequestNeverFreezes` and `TestACameraThatSendsKeyframesOnRequestOutlastsItsMixer` in e2e. Both use a stock sender, and not Firefox.
+
+**Role.** Relay.

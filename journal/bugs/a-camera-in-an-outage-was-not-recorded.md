@@ -13,3 +13,5 @@ A client can [say that its video stops](video-that-could-not-be-announced.md), a
 To refuse a `video_off` that lacks the field would be as exact, but would break every client that omits it.
 
 **Test.** `TestVideoThatIsOffIsShownOnlyOnceItIsSaidToBeOn`, `TestALateMixerShowsVideoFromTheSameWord` and `TestVideoThatHadStoppedIsRecordedFromItsReturn` in the mixer.
+
+**Role.** Mixer.

@@ -12,3 +12,5 @@ The same test found two more cases: [a relay that misses `camera_on`](a-queued-e
 **Cost.** None.
 
 **Test.** `TestAnEncodersVideoFromBeforeAPauseIsKeptThoughThePauseIsOver`.
+
+**Role.** Relay.

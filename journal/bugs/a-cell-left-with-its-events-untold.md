@@ -11,3 +11,5 @@
 **Cost.** While the receiver is down, a removal waits for up to an hour, or after a recovery until it is back, unless it is forced.
 
 **Test.** `TestACellStaysInItsServiceUntilTheWebhookHasHeardAll` in `internal/control`.
+
+**Role.** Control.

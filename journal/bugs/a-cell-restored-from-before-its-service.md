@@ -36,3 +36,5 @@ If it takes the key after any finite wait, the second history has two rooms. If 
 A lone cell that is restored has the same loss: a key from after its backup opens another room, unless the real disks turn up.
 
 A wait for the others' polls would help only where they come. We tried that case without one: the application repeated the key at all three control nodes every 20 ms through the recovery, with no cut. In nine runs of nine it got the first room, so we added no wait.
+
+**Role.** Control.

@@ -12,3 +12,5 @@ and an id without a cell that another member may have. Lists name `*` as unreach
 **Cost.** A mistyped cell in an id gets 503 and no longer 404.
 
 **Test.** `TestACellThatHasNotJoinedDeniesNoRoom`.
+
+**Role.** Control.

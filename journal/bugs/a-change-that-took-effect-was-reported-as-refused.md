@@ -14,3 +14,5 @@ Reading found one exception later. An image's upload has no record under a key, 
 **Cost.** A change with a bad token that first meets a silent node takes 3 s longer, and is `unavailable`. The next call starts at the node that answered. A browser cannot tell a refused connection from a broken one, so there a dead node does the same.
 
 **Test.** `TestNoRefusalSaysThatNothingChangedWhileAnEarlierTryMayHave`, `TestAnUploadThatMayHaveTakenEffectIsNotCalledForbidden`, and web/test/service.js.
+
+**Role.** Control.

@@ -21,3 +21,5 @@ A spell now begins no later than 100 ms after its own first packet. A relay pass
 
 A mixer cuts a part only once its relays have ticked past it, so its own clock cannot make it cut early. One that is over 7 s ahead would make it jump, but only after the relays had
 reached the time that it read, which is at least 6 s later. A clock that is over 1 s off steps to the cell's within a second.
+
+**Role.** Mixer.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestACodecCanBeStoppedTwiceAtOnce`, under the race detector.
+
+**Role.** Mixer.

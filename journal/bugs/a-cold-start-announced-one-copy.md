@@ -17,3 +17,5 @@ It now refuses, and with `--force` uses the pack, which the audits then copy.
 **Cost.** Availability: a cell that stopped with such a pack does not start until a second store has space or all have answered. That includes a cell of two stores, of which one is down. An empty folder under its name will do. A recovery with such a pack needs space or `--force`.
 
 **Test.** `TestAPackThatCanGetNoSecondCopyIsNotAnnounced` and `TestARecoveryNeitherDropsNorAnnouncesAPackWithOneCopy` in `internal/recording/recovery`.
+
+**Role.** Ledger.

@@ -16,3 +16,5 @@ The wait was at first reported as one for the stores' vouchers, which were asked
 **Cost.** Availability: if the held feeds' last packs are over 8 MB or about 60 files, and no second store has a byte free, the cell waits for space or for another store. Until the reserve is refilled, it takes half as many tombstones.
 
 **Test.** `TestAColdStartWaitsForSpaceOnAnOldDisk` and `TestAColdStartWaitsForSpaceOnADiskThatIsOnePartOld` in `internal/recording/recovery`, and `TestACellThatStopsWithFullStoresStarts` in `e2e`.
+
+**Role.** Ledger.

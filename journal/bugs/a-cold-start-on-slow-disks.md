@@ -15,3 +15,5 @@
 **Why it is open.** Many of the syncs are inside etcd, and ours are what lets a start survive a loss of power at any moment. No one step is most of the time, so we changed none.
 
 **Test.** `TestAColdStartOnSlowDisksHoldsNoFeedForOver3s` in e2e, expected to fail.
+
+**Role.** Ledger.

@@ -11,3 +11,5 @@
 **Cost.** That member needs space for one more copy of the folder during the start.
 
 **Test.** `TestAColdStartBorrowsTheFreshestLogFromAFullDisk`.
+
+**Role.** Ledger.

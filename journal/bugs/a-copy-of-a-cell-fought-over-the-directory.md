@@ -14,3 +14,5 @@ A cell that moves one control node at a time needs nothing, since a listed node 
 Its log says so. Format: an exchange names its caller, and says whether the operator asked for it.
 
 **Test.** `TestACopyOfACellDoesNotDisplaceIt`, `TestACopyOfAnUnreachableCellDoesNotDisplaceIt`, and `TestACellAtNewAddressesWaitsForTheOperator` in `e2e`.
+
+**Role.** Control.

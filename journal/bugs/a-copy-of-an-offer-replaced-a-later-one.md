@@ -22,3 +22,5 @@ and then the second must replace the first. To tell them apart, clients would ha
 A connection that finishes closes those that were offered before it, so an old client's slow handshake cannot take the seat back. A loop that is full of pending connections first closes the seat's own, as before.
 
 **Test.** `TestAnOfferWhoseOnlyTryWasHeldLeavesALaterOneAlone` and the two after it.
+
+**Role.** Relay.

@@ -21,3 +21,5 @@ The same run then lost at most one frame in a room, at the instant of the heal, 
 If the original never comes, the copy is still not saved.
 
 **Test.** `go test ./internal/mixer/leftover -run ACopyThatComesFirst`
+
+**Role.** Mixer.

@@ -13,3 +13,5 @@
 **Cost.** After one long write a member is silent for one more probe. If every sync of two members takes over 3 s, both stay silent.
 
 **Test.** `TestADiskWhoseWritesAllHangIsSilentBetweenThem`, and `TestARestartBesideACrawlingDiskHoldsNoFeedForOver3s` in e2e, which is expected to fail.
+
+**Role.** Ledger.

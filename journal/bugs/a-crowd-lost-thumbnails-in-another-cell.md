@@ -11,3 +11,5 @@
 **Cost.** A request may wait for the fetch that is under way, and then for its own.
 
 **Test.** `TestACrowdInAnotherCellSharesItsThumbnail` in internal/edge.
+
+**Role.** Edge.

@@ -20,3 +20,5 @@ The same cuts now cost 1.2 to 1.4 s of the conversation, in one run of each.
 An independent test of the fix found a WHIP encoder unheard in the other region for the whole of a 20 s cut, in four runs of four. It has no second connection, and a region takes a stream only from the relay that has its speaker.
 Hanging up would silence OBS and FFmpeg everywhere, as they do not post again. The other relay of the pair would have to pass its copies on, which was not tried.
 `TestAnEncoderIsNotLeftOnARelayThatAnotherRegionCannotHear` in placement shows the cause, and is expected to fail.
+
+**Role.** Control.

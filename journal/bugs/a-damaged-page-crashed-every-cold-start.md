@@ -12,3 +12,5 @@ and then checked against [its checksum](a-flipped-bit-spread-to-every-control-di
 **Cost.** A cold start reads the database three more times. That was not measured.
 
 **Test.** `TestADamagedDatabaseWithTheFreshestLogIsPassedOver`, with a zeroed page and with a file cut short.
+
+**Role.** Ledger.

@@ -47,3 +47,5 @@ the premise that no longer stall ends within 250 ms of a move and then drains at
 and one that was held look alike. `TestABrowserThatMovesAgainWithNoDownlinkIsRecorded` finds it in [the speaker's track](../saved-tracks.md).
 
 Audio that is so placed lacks one packet of 20 ms at the move in 804 seeds of 3,000. `TestABrowserThatMovesWithNoDownlinkLosesNoPacket` finds it in [the speaker's track](../saved-tracks.md).
+
+**Role.** Relay.

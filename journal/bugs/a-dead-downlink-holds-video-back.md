@@ -13,3 +13,5 @@ On a narrow link its video would then queue ahead of its speech, which is worse 
 **Fix.** The relay [does the rate control](../uplink.md), so a browser gets no transport-cc on its uplink at all. That mends any client in Chromium, and our client's second answer is gone.
 
 **Test.** `TestChromiumSendsItsVideoWhileItsDownlinkIsDead`.
+
+**Role.** Relay.

@@ -13,3 +13,5 @@ A reader's new stream resets its old one too, which could block the writer in th
 **Cost.** None known.
 
 **Test.** `TestTheEndOfASilentlyDeadMemberHoldsNoFeed` gives each control node a network namespace, and cuts its power. Without the fix it held for 4.9, 5.1 and 3.8 s.
+
+**Role.** Ledger.

@@ -11,3 +11,5 @@
 **Cost.** A room's outbox can exceed its share by 1,000 bans. On control disks under 32 GB, many rooms wait for a dead receiver sooner.
 
 **Test.** In control, `TestAFullOutboxHoldsUpNoBanAndNoDeviceThatGoesOff` and `TestTheOutboxesOfAllRoomsFitASmallDisk`.
+
+**Role.** Control.

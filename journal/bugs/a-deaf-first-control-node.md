@@ -11,3 +11,5 @@
 **Cost.** The second and third stores read all heads every 150 and 270 s.
 
 **Test.** `TestAFirstControlNodeThatHasLostTheLedgerHoldsUpNothing`, `TestAChoreOfTheFirstStoreIsNotLeftToItAlone`.
+
+**Role.** Control.

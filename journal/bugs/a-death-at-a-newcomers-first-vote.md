@@ -11,3 +11,5 @@
 **Fix.** The roster of a node that is not a member, and whose list is older than the poll's, strands nobody.
 
 **Test.** `TestTheRosterOfAReplacedLeaderStrandsNobody` in ledger/member.
+
+**Role.** Ledger.

@@ -103,3 +103,5 @@ Each remaining case sends the same packets, at the same times, as an ordinary se
 | begins with a silence of over 3 s, or with a mute or a move | one that counts its timestamps and pauses | the pause |
 | has reports that are dated by the sending | pion after an idle time | that time, as in the fix that was undone |
 | grows past 3 s, with no reports | one with a slow clock, or many short pauses | ever more |
+
+**Role.** Relay.

@@ -11,3 +11,5 @@
 **Cost.** Those shelves' tables are read once more.
 
 **Test.** `TestADeletedRecordingLeavesThePacksThatNoRecoveryFound` in `internal/store`.
+
+**Role.** Store.

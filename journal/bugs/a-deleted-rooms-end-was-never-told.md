@@ -13,3 +13,5 @@ At first only control knew that there was a webhook, so a store, which deletes f
 Format: one more kind of entry, and a flag in a control node's record.
 
 **Test.** `TestTheWebhookIsToldOfARoomThatWasDeletedBeforeItHadHeard` and `TestTheWebhookIsToldOfARoomThatTheRetentionDeleted` in `internal/recording/recovery`.
+
+**Role.** Store.

@@ -14,3 +14,5 @@ the end is written with it, and the planner counts from that.
 
 **Test.** `TestRestartsDoNotKeepAnEndedRoom` in e2e. `TestAnEndedRoomsKeyIsSpentThoughNobodyRetiresIt` and
 `TestRestartsOfThePlannerDoNotDelayARetirement`.
+
+**Role.** Control.

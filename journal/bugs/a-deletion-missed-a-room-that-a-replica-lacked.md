@@ -12,3 +12,5 @@ A room that the ledger knows and only the bucket lacks was [already safe](a-buck
 **Cost.** In such a cell, deleting an unknown id takes 3 s and uses that id up.
 
 **Test.** `TestTheDeletionOfARoomThatARecoveryDidNotFindIsSavedForTheNext` in control.
+
+**Role.** Control.

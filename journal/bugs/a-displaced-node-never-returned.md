@@ -17,3 +17,5 @@ At first every role did so. A reading of the code showed that a displaced relay,
 **Cost.** One look at the mirror each second. A mixer or an edge that was replaced but left running takes the name if its successor stops for over 10 s. A hung relay must be killed before its name moves to another address.
 
 **Tests.** `TestADisplacedNodeReturnsOnceItsNamesakeIsStopped` and `TestTheOnlyEdgeKeepsItsEncoderAsItTakesItsNameBack` in e2e. In internal/node, `TestANodeReclaimsItsNameOnlyFromANamesakeThatStaysGone`, `TestADisplacedNodeDoesNotShutOutASuccessorThatKeepsData` and a row of `TestANodeThatWouldDisplaceAStoreIsRefused`.
+
+**Role.** Operation.

@@ -11,3 +11,5 @@
 **Cost.** A download that takes over 2 s to begin is begun at a second node too.
 
 **Test.** `TestADownloadGoesRoundASilentNode` and `TestADownloadFailsIfItsNodeFallsSilentButNotIfItsReaderIsSlow`.
+
+**Role.** Control.

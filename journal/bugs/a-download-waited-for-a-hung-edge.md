@@ -13,3 +13,5 @@
 **Cost.** One more request and two new connections for each download. The file needs the `auth_request` module.
 
 **Test.** `TestAHungEdgeDoesNotHoldADownloadBehindNginx` in e2e.
+
+**Role.** Edge.

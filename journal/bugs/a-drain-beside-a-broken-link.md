@@ -13,3 +13,5 @@ A member that has had no leader for 2 s, while another has one, is shown as `cut
 **Cost.** One more state in `GET /v1/members`.
 
 **Test.** `TestAMemberThatHoldsTheLedgerTogetherIsNotDrained`, with either link cut.
+
+**Role.** Ledger.

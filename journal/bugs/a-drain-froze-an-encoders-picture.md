@@ -11,3 +11,5 @@
 **Cost.** The encoder stays on a draining relay for that much longer.
 
 **Test.** `TestAnEncodersPlannedMoveWaitsForItsKeyframe` in internal/rtc/speaker.
+
+**Role.** Relay.

@@ -11,3 +11,5 @@
 **Cost.** Such a drain takes as long as that copying.
 
 **Test.** `TestAStoreIsDrainedBesideAFullOneOfFour`, `TestAPackThatIsPassedOnAfterADeletionIsErased`.
+
+**Role.** Store.

@@ -23,3 +23,5 @@ We stopped one process for 3 s before its `exec` and one after, and compared the
 The times of the files there are those of their first lookup. Control sees the same in both cases too: an old record, and no port.
 
 So one of the two must be wrong, and we keep the one that a fault cannot bring about. Refusing to drain a node that does not answer would end the doubt, but a paused node could then not be drained.
+
+**Role.** Control.

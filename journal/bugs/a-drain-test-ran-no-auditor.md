@@ -9,3 +9,5 @@
 **Fix.** The stores audit once before the drain. It then passed 144 of 144, and still fails if a draining store passes no pack on. A review found it as strict.
 
 **Cost.** None.
+
+**Role.** Tests.

@@ -11,3 +11,5 @@
 **Cost.** Three moves for each such room.
 
 **Test.** `TestADrainDoesNotWaitForAnotherRelaysEncoder`.
+
+**Role.** Control.

@@ -14,3 +14,5 @@ A process that took longer was still missed. So the request also asks at the nod
 **Cost.** The drain of a silent or stopped node is answered after 3 s, in place of 1 s or at once. Each drain makes one more request, which takes 500 ms if the node is silent. A record grows by up to 1 KB.
 
 **Test.** `TestOneDrainReachesAProcessThatRegistersJustAfterIt` and `TestACopyOfADrainStopsNoRunAfterFurtherDrainsAndRestarts` in internal/control, and `TestOneDrainReachesAProcessThatRegistersLongAfterIt` in e2e.
+
+**Role.** Control.

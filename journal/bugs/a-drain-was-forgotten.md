@@ -15,3 +15,5 @@
 A second tester of the stores showed that a member of the ledger could then obey its drain much later, when another had died, and take the majority with it. A drained control node
 now checks the quorum again before it stops (`TestALateDrainOfAControlNodeLeavesAQuorum`).
 A third tester showed that such a member counted as a voter while it was still listed as down, so that a second drain was accepted (`TestADrainedMemberThatIsStillListedAsDownIsNoVoter`).
+
+**Role.** Control.

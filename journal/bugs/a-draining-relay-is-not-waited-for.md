@@ -13,3 +13,5 @@
 The drain waits for the feed in turn. So under a lasting cut between the two, with no other relay, the operator must mend the cut or stop the relay.
 
 **Test.** `TestAFeedThatIsFarBehindWaitsForARelayThatDrains` in e2e.
+
+**Role.** Mixer.

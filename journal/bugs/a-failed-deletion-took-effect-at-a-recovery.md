@@ -11,3 +11,5 @@
 **Cost.** One more write to the ledger for each deletion, and a new key, `deleting/ROOM`. The retention deletes 50 rooms at a time, and not 100.
 
 **Test.** e2e `TestAFailedDeletionIsFinishedAndHoldsUpNoDrain`. It demands that the deletion is finished, where the first reproduction allowed either outcome.
+
+**Role.** Control.

@@ -16,3 +16,5 @@ Setting `DiskFull` was weighed. With three stores, one bad disk would then refus
 **Cost.** A field in the heartbeat. A store that fails one write of a recovery gets the later packs from its audit.
 
 **Test.** `go test ./internal/node ./internal/store/disk ./internal/recording/recovery -run 'DiskHangsOrFails|GoneReadOnly|HungStore'`. The listing itself was checked only by hand.
+
+**Role.** Store.

@@ -13,3 +13,5 @@ A second test then paused the member, which read the list from its socket 15 s a
 **Cost.** The command must keep running until the cold start has begun. One of an older build does not renew, and so cannot force a member of this one.
 
 **Test.** `TestAForcedQuorumThatFailedHasNoLaterEffect` and `TestAForcedListLastsOnlyWhileItsCommandWaits`.
+
+**Role.** Ledger.

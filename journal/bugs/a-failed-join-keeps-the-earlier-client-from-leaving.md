@@ -15,3 +15,5 @@
 **Test.** `TestAGoSpeakersLeaveFreesItsSeatAfterAnotherClientsFailedJoin` in e2e.
 
 **No bug: RTMP.** An RTMP session seemed to send `leave` at an unpublish even if it had never reached a relay. It cannot. Only `Conn.Read` reports an unpublish, and a session first calls that after a relay has connected.
+
+**Role.** Control.

@@ -15,3 +15,5 @@ If the edge refuses for another reason, such as a ban, the player ends with that
 **Cost.** An application that ends a viewer's show by throwing a plain error at a renewal must throw a `Refusal`, or call `stop()`. The viewer sees no more either way.
 
 **Test.** web/test/access.js, and `TestAPlayerOutlastsAnOutageOfItsTokensAndStopsAtARefusal` in player.
+
+**Role.** Clients.

@@ -13,3 +13,5 @@ Writing them again in place was weighed. It could undo the erasure of an ended r
 **Not covered.** Power that fails while syncs still do, or a block that has left both our memory and the system's cache by then.
 
 **Test.** `go test ./internal/relay/packetlog -run FailedSync`.
+
+**Role.** Relay.

@@ -13,3 +13,5 @@ answer is `unavailable`, and the seat stays for the next offer.
 **Cost.** An encoder that gives up after a 503 keeps its seat until the seat timeout.
 
 **Test.** `TestAFailedWHIPRequestLeavesALaterSessionAlone` in e2e, and `TestAWHIPRequestThatFailsLateLeavesALaterSessionAlone`.
+
+**Role.** Control.

@@ -13,3 +13,5 @@ The mixer's subscription stays until the relay lets the room go or falls silent.
 **Cost.** Such a takeover sends one more request to each other relay, and waits for the answer.
 
 **Test.** `TestRelaysThatAreCutOffFromControlLeaveNoGapAsTheyFailOver` in e2e. `TestARelayThatLosesItsPostIsTappedUntilItLetsTheRoomGo` and `TestANewMixerWaitsAMomentForTheReplayOfARelayThatHasLostItsAssignment` in the mixer. `TestARelayThatInheritsARoomMutesOnlyThoseWhoHaveJustGoneOnAir` in the relay.
+
+**Role.** Mixer.

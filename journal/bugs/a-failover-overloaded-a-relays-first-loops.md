@@ -13,3 +13,5 @@
 **Cost.** A relay of over four cores wakes more loops. Before the deaths, the storm's relays took 8 cores, against 7 to 8.
 
 **Test.** `TestAFailoverOverloadsNoLoopWhileOthersAreUnused` in internal/relay.
+
+**Role.** Relay.

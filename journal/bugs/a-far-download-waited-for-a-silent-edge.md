@@ -11,3 +11,5 @@
 **Cost.** None measured.
 
 **Test.** `TestADownloadFromAnotherCellDoesNotWaitForASilentEdge`, `TestADownloadFromAnotherCellOutlivesItsEdgeThere`, `TestAForwardedDownloadEndsSoonAfterItsEdgeFallsSilent`.
+
+**Role.** Edge.

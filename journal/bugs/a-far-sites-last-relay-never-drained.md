@@ -13,3 +13,5 @@
 **Cost.** New rooms' speakers there cross the ocean until the relay is back.
 
 **Test.** `TestTheOnlyRelayOfAFarSiteCanBeDrained` in internal/control/placement.
+
+**Role.** Control.

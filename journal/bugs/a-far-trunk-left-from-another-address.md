@@ -11,3 +11,5 @@
 **Cost.** A control message of 32 bytes with each datagram, which we did not measure.
 
 **Test.** `TestARelayThatListensEverywhereIsHeardAtEachOfItsAddresses`. Without the fix, both of its cases with a second address time out.
+
+**Role.** Relay.

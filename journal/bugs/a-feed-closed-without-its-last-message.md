@@ -11,3 +11,5 @@
 **Cost.** Such a recording is one silent segment longer, and the message lies after the jump. Nothing else changes.
 
 **Test.** `TestALastMessageIsInTheFeedThoughNoMixerRanForLong` in the mixer.
+
+**Role.** Mixer.

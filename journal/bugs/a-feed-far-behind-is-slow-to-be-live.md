@@ -16,4 +16,8 @@ The test's feed was then live after 1.25 s, not 20. But its recording lacked 18 
 `mix_complete` asks for an outage of 20 s to be in the recording, and a replay that has to be mended by hand is worse than ten more seconds behind. It was not kept.
 To skip only on a mixer that is over a third busy would spare the idle ones, and break that clause in just the cells that are full.
 
+**One deadline** [changes who waits](../one-deadline.md), and not how long the work takes. Late rooms take turns, so they are all live at about the same time, and the test is as it was.
+
 **Test.** `TestAFeedWhoseBacklogIsRefusedIsSoonLiveAgain` in internal/mixer, expected to fail.
+
+**Role.** Mixer.

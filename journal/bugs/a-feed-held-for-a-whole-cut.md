@@ -13,3 +13,5 @@ No room is evened out onto a mixer that does not hear its primary: at first they
 
 **Test.** `TestAFeedIsStalledOnlyByAPrimaryThatNoStandbyCoversFor` in the mixer, `TestAMixerIsDegradedForOneRelayOnlyIfAFeedHoldsForItAndAnotherMixerHearsIt` in health,
 and `TestRoomsLeaveAMixerThatWaitsForTheirRelayUntilItHearsThat` in placement.
+
+**Role.** Control.

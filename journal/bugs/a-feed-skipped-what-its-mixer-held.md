@@ -11,3 +11,5 @@
 **Cost.** A mixer that is short of CPU for good, with no other to take its rooms, lets its feeds fall up to 47 s behind before it skips. That was 7 s.
 
 **Test.** `TestCuttingABacklogAgainSkipsNothing` in the mixer.
+
+**Role.** Mixer.

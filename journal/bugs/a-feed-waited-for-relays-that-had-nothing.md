@@ -18,3 +18,5 @@
 **Cost.** A guest on a standby that is cut off for over 1.1 s is in their own track for that time, and not in the feed.
 
 **Test.** `TestAFeedWaitsForNoRelayThatNeverHadItsRoom` in e2e. In the mixer: `TestAGuestOnAStandbyThatIsCutOffDoesNotHoldTheOthers`, `TestAFeedDoesNotStandStillForARelayThatControlHasDemoted` and `TestARelayThatHasBeenRemovedIsDialedNoMore`.
+
+**Role.** Mixer.

@@ -25,3 +25,5 @@ A database of format 2 has no checksum until its first start under format 3.
 
 **Test.** `TestADamagedDatabaseWithTheFreshestLogIsPassedOver`, `TestALeaderWhoseDatabaseRotsSendsItToNobodyAndIsMended`, `TestAMemberServesNoValueThatHasRotted`, `TestNoFlippedBitPassesIntoACopy`,
 `TestADamagedHeadFailsOnlyItsOwnRoom` and `TestADamagedHeadIsLeftAloneAndHoldsUpNoOtherRoom`.
+
+**Role.** Ledger.

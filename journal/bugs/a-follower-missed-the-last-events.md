@@ -14,3 +14,5 @@ end, 410 is all that is left to say.
 **Cost.** Format 3: one more list in an ended room's seats.
 
 **Test.** `TestAFollowerWhoComesBackTooLateIsToldTheLastEvents`.
+
+**Role.** Control.

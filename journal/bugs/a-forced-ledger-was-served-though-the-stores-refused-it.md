@@ -11,3 +11,5 @@
 **Cost.** As there.
 
 **Test.** `TestAForcedLedgerThatTheStoresRefuseIsNotServed` in `e2e`.
+
+**Role.** Ledger.

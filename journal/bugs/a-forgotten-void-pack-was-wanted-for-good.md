@@ -13,3 +13,5 @@
 **Left.** A store that was down or wiped just as a pack was forgotten gets its empty one only at the next audit of that shelf. The other two have theirs.
 
 **Test.** `TestAStoreEmptiesAVoidPackAgainAfterItHasLostItsDisk`.
+
+**Role.** Store.

@@ -24,3 +24,5 @@ An older edge refuses a key that names its maker, and edges are upgraded before 
 
 **Test.** In control, `TestEveryChangeTakesTheRankThatTheManualNames`, `TestEveryRouteTakesTheRankThatTheManualNames`, `TestWhatAHostMadeEndsWithTheirRole`, `TestARepeatedInvitationGetsTheSameToken` and `TestNobodyTakesTheNameUnderWhichTheHostOrAUserIsSeated`.
 In e2e, `TestAFormerHostsStreamKeyTakesNoSeat` and `TestAHandOverThatNoPartShowsOutlastsARecovery`.
+
+**Role.** Control.

@@ -11,3 +11,5 @@
 **Cost.** One comparison for each change.
 
 **Test.** `TestAStreamEndsWithTheRoleOfTheHostWhoMadeItsToken`.
+
+**Role.** Control.

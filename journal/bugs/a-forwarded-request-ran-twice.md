@@ -19,3 +19,5 @@ change that comes by HTTP/2, whose hang-up it cannot see in time.
 `TestACopyOfAWHIPRequestHasTheSameAnswerAndChangesNothing` and `TestANodeThatHasJustResumedTakesNoChangeOverHTTP2`.
 The e2e tests at first demanded 200 from a single try, and one failed on a busy machine, where a node rightly shed requests with 503. Their clients
 now ask again after `unavailable`. What they demand of the rooms afterwards is unchanged.
+
+**Role.** Control.

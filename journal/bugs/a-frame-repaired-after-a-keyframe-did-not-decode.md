@@ -13,3 +13,5 @@ although numbers were missing between the two. When those came, they were saved 
 The same seed then broke nothing, and nor did seed 52. The mixers took 613 MB, against 603.
 
 **The test.** `TestAFrameThatIsRepairedAfterTheNextKeyframeIsSavedWithItsContext`. `TestAPacketThatComesAgainAfterItWasForgottenIsNotSaved` has such a gap too. It now lets the 5 s pass, and wants what it did.
+
+**Role.** Mixer.

@@ -15,3 +15,5 @@ A host that slows by much more than a quarter [still sheds video](../../docs/lim
 **Test.** `TestWhatLimitsAdmission` in `internal/control/admission`, and the scenario.
 
 **Afterwards.** `squeeze.yaml` passed on the seed that had failed. `stock.yaml` had fitted the old limit with almost nothing to spare, and failed because one of its 400 rooms was refused. [The runs](../runs/README.md#format-4).
+
+**Role.** Control.

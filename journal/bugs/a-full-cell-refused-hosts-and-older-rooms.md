@@ -19,3 +19,5 @@ The margin is finite, so older rooms can still use it up among themselves. Only 
 
 **Two leads.** `--node-rooms` admits all of (nodes − 1) × N, which keeps the lab's rule of at least 90%.
 Guests are not checked against the stores' limits, and we left that: a disk's floor is kept for the live rooms to go on with.
+
+**Role.** Control.

@@ -9,3 +9,5 @@
 **Cost.** The other loops' rooms on that trunk wait too. `kiteline_relay_dropped_peer_runs_total` keeps its name, and counts the waits.
 
 **Test.** `go test ./internal/relay -run FullInbox`.
+
+**Role.** Relay.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAFullStoreRepairsADamagedPack`.
+
+**Role.** Store.

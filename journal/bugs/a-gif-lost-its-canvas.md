@@ -11,3 +11,5 @@
 **Cost.** Two more copies of such a GIF at its upload.
 
 **Test.** `go test ./internal/media/layout/... -run 'GIFKeepsItsCanvas|GetsNoPixels'`.
+
+**Role.** Mixer.

@@ -26,3 +26,5 @@ On real processes, audio that was written 0, 0.7 and 1.5 s late was heard from w
 **Cost.** A program that says neither is still unheard for that second. A relay of the last release still drops the second.
 
 **Test.** `TestPromptAudioGoesOnAirAtAnUnmuteUnlessItIsABacklog` and `TestAnEncodersOfferSaysWhetherItsAudioIsPrompt`.
+
+**Role.** Relay.

@@ -14,3 +14,5 @@ The JavaScript `Speaker` had a guard when it gave up by itself. But a page that 
 **Cost.** If the earlier client has gone too, the seat stays taken until its timeout.
 
 **Test.** `TestAJoinThatNeverConnectsFreesOnlyASeatThatItFoundEmpty` in speaker, and "a speaker that has failed to connect never frees a seat that it found taken" in web/test/speaker.js.
+
+**Role.** Clients.

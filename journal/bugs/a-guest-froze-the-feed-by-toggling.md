@@ -14,3 +14,5 @@ ones do.
 **Cost.** If eight guests mute themselves in the same moment, the last waits 5 s to unmute. `mic_off` and `mic_on` are free.
 
 **Test.** `TestAGuestCannotFreezeTheFeedByMutingThemselves` in e2e, and `TestGuestsCannotMakeRevocationsFasterThanOneASecond`.
+
+**Role.** Control.

@@ -11,3 +11,5 @@
 **Cost.** One more name in a room's record.
 
 **Test.** `TestTheHostsChosenNameStaysTheirsWhileTheyAreAway` in control.
+
+**Role.** Control.

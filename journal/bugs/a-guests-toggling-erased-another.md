@@ -13,3 +13,5 @@ A first fix kept 20, and dropped the oldest of the speaker who had the most. Tha
 The head is decoded for each round of a room's changes. Speed was not measured.
 
 **Test.** `TestAGuestsTogglingErasesNobodyElse` in e2e, `TestASuccessorMixesTheFirstOfOverTwentyIntervals` in the mixer, and `TestARoomForgetsOnlyTheRevocationsThatAreSaved` in room.
+
+**Role.** Mixer.

@@ -13,3 +13,5 @@
 **Cost.** One bit of memory for each part during a recovery.
 
 **Test.** `TestARoomThatABackupHasHalfErasedStaysDeleted` and `TestARecordingWithAnEmptiedPackDoesNotPassForWhole` in internal/recording/recovery.
+
+**Role.** Store.

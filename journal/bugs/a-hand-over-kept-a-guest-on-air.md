@@ -12,3 +12,5 @@ Allowing it for any seat of that speaker would have let a former host silence th
 **Cost.** One optional field. Such a change takes one read fewer.
 
 **Test.** `TestAFormerHostsTokenOnlyTakesTheSeatThatItTookOffTheAir`.
+
+**Role.** Control.

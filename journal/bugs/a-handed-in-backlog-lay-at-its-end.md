@@ -13,3 +13,5 @@ The same run now has none of 11,288 frames over 300 ms from its place.
 **Rejected.** A reader of the track sees all packets, and could mend old recordings too. But it reads only 10 s ahead, in the order of the wrong dates, and a wrong date can also give a wrong verdict.
 
 **Tests.** `TestABacklogThatIsHandedInLiesAtItsOwnTime` and `TestAnUploadThatEndsInsideABacklogNamesThePacketsThatFollow`.
+
+**Role.** Store.

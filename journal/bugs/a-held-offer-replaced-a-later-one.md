@@ -11,3 +11,5 @@
 **Cost.** Such a request gets 409.
 
 **Test.** That one, and `TestAnOfferThatWasOvertakenLeavesTheLaterOneAlone` in internal/relay.
+
+**Role.** Relay.

@@ -22,3 +22,5 @@ The check goes by the caller's token and not by the room, so a key has one answe
 
 **A regression,** found by reading and reproduced in a unit test. A node of 0.6.0 makes such an invitation, so during an upgrade one key could get 201 and 403, in either order. An invitation's refusal is now recorded under its key like any other,
 which costs the host one answer of their budget: `TestAHostsInvitationOfAnotherUserHasOneAnswerAtOldAndNewNodes`.
+
+**Role.** Control.

@@ -13,3 +13,5 @@ That check is in `Decide`, and no longer in `Apply`: clients replay events with 
 Distinct letters that look alike, as in Latin and Cyrillic, were [caught later](a-former-host-kept-their-powers.md).
 
 **Test.** `TestAHostCannotMakeTheStreamKeyOfAnotherUsersSpeaker` and `TestNobodyTakesTheNameUnderWhichTheHostOrAUserIsSeated` in control.
+
+**Role.** Control.

@@ -26,3 +26,5 @@ The leader now counts the first 3 s too. `TestAMemberWhoseDiskHangsLosesItsVoteA
 
 **A member that had restarted did not probe its disk while it waited.** This was found by reading, and reproduced on a real cell. If it had the freshest log, it hung in its cold start and went on answering polls, so the two sound members waited for it for ever.
 It now probes any disk that has the probe's file, and on one that may be the wrong disk it writes back the byte that is there. `TestAColdStartDoesWithoutAMemberWhoseDiskHangsAsItWaits` had no change in 30 s without that.
+
+**Role.** Ledger.

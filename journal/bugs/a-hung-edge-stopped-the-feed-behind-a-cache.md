@@ -14,3 +14,5 @@ Refusals are repeated through a second group, in which they count against nobody
 **Cost.** While an edge hangs, one request through nginx in each 30 s waits 1.25 s. An edge that returns is left out for up to 30 s. A request with that header takes a goroutine.
 
 **Test.** `TestAHungEdgeDoesNotStopTheFeedBehindNginx` and `…Varnish` in e2e, and `TestABlockedReloadIsAnsweredInTime` in internal/edge.
+
+**Role.** Edge.

@@ -11,3 +11,5 @@
 **Cost.** The `Response` is one that the package makes, so its `url` is empty.
 
 **Test.** "a download whose node falls silent ends in an error" in web/test/service.js.
+
+**Role.** Clients.

@@ -11,3 +11,5 @@
 **Cost.** None known.
 
 **Test.** `TestAJoinerDoesNotWaitForALeaderThatHasFallenSilent`.
+
+**Role.** Ledger.

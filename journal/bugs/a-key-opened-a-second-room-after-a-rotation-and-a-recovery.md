@@ -12,3 +12,5 @@ so for those it adds the salt that the current secret gives.
 **Cost.** A stamp has space for 48 salts, so keys from before more recoveries than that are forgotten.
 
 **Test.** `TestAKeyOpensNoSecondRoomAfterARotationAndTwoRecoveries` in `e2e`.
+
+**Role.** Control.

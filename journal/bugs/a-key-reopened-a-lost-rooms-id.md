@@ -12,3 +12,5 @@ worked in the new room. When the real stores turned up, a second recovery silent
 **Cost.** Format: the salt's key holds a list. Each recovery adds one lookup in the catalog to every opening (not measured).
 
 **Test.** `TestAKeyFromAfterTheBackupDoesNotReopenItsRoomsID` in `e2e`.
+
+**Role.** Control.

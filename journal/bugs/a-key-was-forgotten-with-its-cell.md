@@ -30,3 +30,5 @@ another's whole catalog, and adds an entry to every cell's record. None of that 
 
 **Test.** `TestAKeyOutlivesTheCellThatKnewIt`, `TestAKeyThatTheSecondCellMissedOutlivesTheFirst`, `TestNewKeysOpenRoomsWithoutTheFirstCell` and those of internal/control/federation/handover_test.go;
 `TestAnOpeningThatWasDecidedAloneDoesNotOutlastAMeeting`; and `TestKeysOutliveTheFirstCell` and the two after it in `e2e`.
+
+**Role.** Control.

@@ -15,3 +15,5 @@ A key that was tried before a removal is still `key_reused`, with the reason tha
 **Cost.** Speed: a lookup reads the ledger and the catalog twice more for each removal that the service has ever had, which was not measured. Format 5: those names, and the count in a handover.
 
 **Test.** `TestAKeyThatGotNoRoomForAMinuteIsNotReused` and the two after it.
+
+**Role.** Control.

@@ -9,3 +9,5 @@
 **Fix.** A closing connection is also checked during its first 3 s, as an open one is.
 
 **Test.** `TestAGuestWhoIsKickedAsTheyConnectLeavesLittleInTheQuarantine` in relay.
+
+**Role.** Relay.

@@ -27,3 +27,5 @@ A leaf's ordinary end may take one more write of the placement. A node of 0.6.0 
 A client that was replaced from another site counts as a sender while a listener there has a seat, and no longer: otherwise one guest who never returns would spoil every mute of those who did.
 
 **Test.** In placement, `TestARegionThatIsCutOffIsAwaitedUntilItCannotBeForwarding` and the two after it. In control, `TestOnlyWhatALostLeafCouldDisobeyWaitsForIt`. In e2e, `TestAKickAtASilentFarSiteIsAcknowledgedOnlyOnceThatIsBack`.
+
+**Role.** Control.

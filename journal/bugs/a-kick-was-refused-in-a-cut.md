@@ -23,3 +23,5 @@ If a cut-off relay's clock has drifted, the feed keeps or lacks that much around
 **Test.** `TestAKickBindsTheFeedWhileControlDoesNotHearTheRelay` in e2e. `TestAnyoneCanBeTakenOffTheAirInACutOfAnyLength` and `TestAnEstimatedCutoffIsOutwaitedByAnyErrorOfTheClocks` in control.
 
 **Tests that changed.** Five tests in `internal/control/revocations_test.go` demanded the refusal. In the same cuts they now demand the revocation, with a position at most 1 s before the request and not after it.
+
+**Role.** Control.

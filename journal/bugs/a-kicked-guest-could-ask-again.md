@@ -13,3 +13,5 @@ nobody's name, whichever route it came by.
 **Cost.** None.
 
 **Test.** `TestAKickedGuestCannotWriteToTheRoom`.
+
+**Role.** Control.

@@ -11,3 +11,5 @@
 **Cost.** A kicked guest's new change is `not_invited` after the end too. The audit's models now want that.
 
 **Test.** `TestAKickedGuestsKeyHasOneAnswerThroughABanAndTheEnd`.
+
+**Role.** Control.

@@ -14,3 +14,5 @@
 
 **Again, for video alone.** A run of `extra/backstage.yaml` sent a frame 1.02 s after a `mute_video`, which ends no stream. That run's packets were not kept, but the test above
 showed retransmissions after such a mute. The limit now holds for muted video too.
+
+**Role.** Relay.

@@ -11,3 +11,5 @@
 **Cost.** On a machine that is far too busy, a lagging lab can now fail `make test`.
 
 **Test.** `TestALaggingLabExcusesOnlyTimeLimits`, `TestRandomFaultsCanOverlapAndStarve`.
+
+**Role.** Tests.

@@ -15,3 +15,5 @@ Once the report has come, a packet that lies before a further slip goes on air i
 **Cost.** A map entry for each held packet of audio, and one comparison for each round trip. Packets that go on air at once meet no new work, so nothing was timed.
 
 **Test.** `TestASenderThatStumblesAfterAMoveLosesNothingThenOrAtAnUnmute`, and the client's case of `TestTheFirstWordsAfterAPauseThatSpansAnUnmuteAreSaved`.
+
+**Role.** Relay.

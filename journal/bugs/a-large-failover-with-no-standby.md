@@ -31,3 +31,5 @@ In virtual time, a fast relay of one core used to admit over 3,600 speakers of t
 **Cost.** Rooms, where a lone relay is fast and they are thin, or where control has less than a core for each 1,500 speakers of the largest relay, machine or zone. Neither was measured on real nodes.
 
 **Test.** `TestAllSpeakersOfALargeFailoverWithNoStandbyAreBackInThreeSeconds` now has admission on, and passes. `TestSpeakersOfALargeFailoverOnSharedCoresAreBackInThreeSeconds` is expected to fail.
+
+**Role.** Control.

@@ -11,3 +11,5 @@
 **Cost.** The route reads up to 44 KB from a host or the operator.
 
 **Test.** `TestAViewersTokenIsGivenToTheLargestUser` in control.
+
+**Role.** Control.

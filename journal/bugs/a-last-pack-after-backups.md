@@ -18,3 +18,5 @@ With a store away, or on S3, a last pack still does not come back. With no head 
 To count the pack's copies would not do, since stores copy it once a recovery has listed it. The time at which a store saved it could tell the cases apart, if its clock is right; that was not tried.
 
 Both were closed by [a recovery that only appends](../a-recovery-only-appends.md), which replaces this fix.
+
+**Role.** Store.

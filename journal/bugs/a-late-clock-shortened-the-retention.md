@@ -16,3 +16,5 @@ A room that ends while most wall clocks are still wrong is dated by them. Nothin
 **Cost.** Until such a cell restarts, its recordings are deleted later by that lag. A room that ends with no mixer is kept from when one is back. To judge the present by the wall clocks too would let [one wrong machine](one-wrong-clock-erased-recordings.md) delete early.
 
 **Test.** `TestClocksThatWereBehindAtTheStartShortenNoRetention` in `e2e`, and `TestTheLagIsThatOfMostWallClocks` and `TestOneWallClockOfTwoDoesNotChangeTheLag` in `internal/sys/clock`.
+
+**Role.** Control.

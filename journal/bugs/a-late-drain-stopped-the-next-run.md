@@ -10,3 +10,5 @@
 A copy that outlives a second drain and restart of that node [is now recognised too](a-drain-was-answered-for-the-last-run.md).
 
 **Test.** `TestALateCopyOfADrainLeavesTheNextRunAlone`.
+
+**Role.** Control.

@@ -12,3 +12,5 @@ everybody's speech before the last 40 s.
 **Cost.** Both aligners take memory meanwhile. The feed is live again only when the whole cut has been mixed.
 
 **Test.** `TestARevocationThatTheMixerHearsOfLateCostsTheOthersNothing` and the two after it, in the mixer.
+
+**Role.** Mixer.

@@ -11,3 +11,5 @@
 **Cost.** As told there.
 
 **Test.** `TestAPauseBesideADeadEdgeDelaysNoFirstPicture`.
+
+**Role.** Clients.

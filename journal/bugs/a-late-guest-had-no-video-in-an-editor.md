@@ -11,3 +11,5 @@ We rejected a copy of the guest's first keyframe, which would show them before t
 The sound is now 0.00 s from the recording's. The editor's export at 15 frames/s has 122 distinct pictures, evenly spread, and 149 for a guest who joins at once. We put that down to its rounding of frame times, and did not trace it.
 
 **Test.** `TestALateGuestsVideoIsKnownFromTheStartOfTheFile`.
+
+**Role.** Store.

@@ -11,3 +11,5 @@
 **Cost.** Two more GETs for each pack that is erased.
 
 **Test.** e2e `TestALatePutDoesNotBringADeletedRecordingBack`.
+
+**Role.** Store.

@@ -12,3 +12,5 @@ saved afterwards was ever copied, and replacing the stores' disks in turn lost 1
 **Cost.** None.
 
 **Test.** `TestARecoveryThatOutlastsItsLedgerChangesNothing` in `internal/recording/recovery`.
+
+**Role.** Store.

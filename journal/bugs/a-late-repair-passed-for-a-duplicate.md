@@ -10,3 +10,5 @@ A longer patience would have sent NACKs into a link that is already full.
 **Cost.** 24 bytes for each gap. A replay between relays may log an old packet twice, which mixers ignore.
 
 **Test.** `go test ./internal/relay -run HoweverLate`.
+
+**Role.** Relay.

@@ -7,3 +7,5 @@
 **The fix.** The request of a `leave` has `keepalive`, so the browser finishes it. Other changes do not: a join that outlived its page would take a seat for nobody. That one try is not repeated, so if its node is dead the seat still times out.
 
 **The test.** `TestALeaveFreesTheSeatThoughItsPageIsClosedAtOnce` holds the request in a proxy until the page has been reloaded. Going to another page did not show the fault, and a reload did each time.
+
+**Role.** Clients.

@@ -12,3 +12,5 @@ The test's loss fell from 354 and 406 packets in 9 of 10 rooms to 45 in 2. That 
 **Cost.** A few additions for each packet without bounds.
 
 **Test.** `TestAQueueInTheLinkCountsOnceAfterAReturnFromTheStandby`.
+
+**Role.** Relay.

@@ -36,3 +36,5 @@ that took 50 ms longer to encode looks like one that was captured 50 ms later, a
 A margin of only what the path leaves over is nothing at the 520 ms that showed it. Nor does the audio help: only a report that is dated by the capture ties the two tracks' timestamps.
 A margin of 100 ms for undated video was tried. It brought an encoder of 100 ms behind 450 ms from 333 to 267 ms, but one of 200 ms behind 350 was still 333 ms late,
 and a prompt one behind 450 ms lost all its video. So there is none. `TestASlowEncoderBehindALongUplinkIsMixedNearItsCapture` shows it, and is expected to fail.
+
+**Role.** Mixer.

@@ -16,3 +16,5 @@
 **Cost.** A recovery that finds a lost page reads all tables twice. A part behind a detour takes one more read, which edges cache.
 
 **Test.** `TestAShowThatWentOnAfterTheBackupKeepsWhatTheBackupHas` and `TestALostIndexPageCostsNoPartOfAnotherPack` in internal/recording/recovery.
+
+**Role.** Store.

@@ -11,3 +11,5 @@
 **Cost.** If the last speaker of a whole cell vanishes without closing a stream, as a killed encoder does, nothing tells that from a lost uplink. Their room stays open, and is recorded, until another speaker comes or the operator ends it.
 
 **Test.** `TestTheOnlyRoomWaitsForASignFromOutsideToo`, and e2e `TestALostUplinkDoesNotEndTheOnlyRoom` and `TestALostUplinkFreesNoSeatThoughTheOperatorStillAsks`.
+
+**Role.** Control.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAWaitingMemberKeepsItsPortFromOthers`.
+
+**Role.** Ledger.

@@ -13,3 +13,5 @@
 **Cost.** A node for the API only that is given a member's name by mistake takes its record.
 
 **Test.** `TestOnlyItsSuccessorMayTakeTheNameOfARunningMember` in internal/node.
+
+**Role.** Operation.

@@ -18,3 +18,5 @@ One later run on four cores had no stall, with announcements at most 1,685 ms ap
 
 **Test.** `TestAMixerOnANarrowLinkLosesNoSpeech` in e2e, and `TestAMixerIsDegradedForATrunkThatIsDelayedOnlyToIt` in health. The first judges every promise but `hold` and `live`, which pass only narrowly.
 It failed once beside other tests, on slow answers before its fault began. We took that for the shared disk, and it now keeps its nodes' folders in memory.
+
+**Role.** Control.

@@ -7,7 +7,7 @@ A cut between the only mixer and the only relay lost its time too. So did a prim
 
 **Cause.** A mixer went on with held pictures after 600 ms with no relay, or after 2 s behind one that it heard. A standby's ticks vouched for the primary's speakers, whether or not it got them.
 
-**Fix.** No timer ends [the wait](../../docs/mixer.md#waiting-for-the-relays) for a relay that holds a post and may have the speech. A failover does, and so does a refused connection to a relay that is down.
+**Fix.** No timer ends [the wait](../../docs/design/mixer.md#waiting-for-the-relays) for a relay that holds a post and may have the speech. A failover does, and so does a refused connection to a relay that is down.
 A standby that covers for the primary tells the mixer how far its link has got, until [all the speakers](a-standby-vouched-for-what-it-lacked.md) have moved to it.
 
 **Cost.** The feed holds for as long as such a cut lasts, unless [another mixer hears the relay](a-feed-held-for-a-whole-cut.md), where it showed held pictures. A relay's drain waits for the feed in turn, so under a lasting cut the operator must mend it, or stop the relay.
@@ -23,3 +23,5 @@ fail over, what only those relays got is left out. It is [a known issue](../pack
 
 Where it cannot fail over, a pause of both relays once seemed to keep only its first 10 or 11 s. That was the lab's speaker, which closes a connection after 12 s of silence and sends nothing until it has another.
 With that limit at 30 s, the recording had all of a pause of 25 s. The JavaScript client keeps its old connection beside a new one.
+
+**Role.** Mixer.

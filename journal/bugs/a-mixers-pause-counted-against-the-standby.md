@@ -11,3 +11,5 @@
 **Cost.** A feed that is late for another reason waits once more for a standby that is slow: 1.1 s if that was primary, and 0.3 s if nobody uses it.
 
 **Test.** `TestAPauseOfOurOwnIsNotCountedAgainstTheStandby` in `internal/mixer`.
+
+**Role.** Mixer.

@@ -11,3 +11,5 @@
 **Cost.** A track of a feed that is 40 s behind may take six times the memory. At a move both mixers are subscribed for up to 250 ms longer. Not measured.
 
 **Test.** `TestAMoveJustBeforeAnOutageKeepsAFastCamera` in the mixer, and `TestAMixerThatHandsARoomOverRecordsUntilItIsClaimed` in the publisher.
+
+**Role.** Mixer.

@@ -14,3 +14,5 @@ No offset passes source 0, so the copy was handed in as unsaved, from wherever i
 **Cost.** None. Fewer addenda are written.
 
 **Test.** `TestACopyOfSimulcastKeepsItsSourceWhenItsLayersAreReported` in internal/relay, `TestALayerWithNoKeyframeIsNotSplicedIntoAnotherThatHasItsPictures` in internal/recording/track.
+
+**Role.** Relay.

@@ -25,3 +25,5 @@ That applies only until one of the relays has forwarded the speaker after the un
 **Cost.** A speaker who changes relay within 3 s of an unmute is unheard until their first report there.
 
 **Test.** `go test ./internal/relay -run NoStallThatMovesALaggingSender -drains 900` leaks in none of its cases. Three earlier forms of the fix leaked in some: they trusted a report that had waited in the stall, let a slower report replace a quicker one, or let the rule lapse while packets still waited.
+
+**Role.** Relay.

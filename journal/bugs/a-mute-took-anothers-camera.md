@@ -11,3 +11,5 @@
 **Cost.** After a refusal a room may use more than its share of decoding, for the frames since each camera's last keyframe. Not measured.
 
 **Test.** `TestARefusedBacklogKeepsTheOtherCamerasOfARealRoom` in the mixer; `TestMutesLeaveAnothers1080pCameraInTheFeed` and `TestAMuteLeavesAnothersCameraWithRareKeyframesInTheFeed` in e2e.
+
+**Role.** Mixer.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestASharedScreenLeadsWhileTheSpotlitSpeakerIsOffAir` in internal/room.
+
+**Role.** Control.

@@ -19,3 +19,5 @@
 **Cost.** One more read of the ledger at each start, and one request to the old address after a move. A name needs `node remove` before it changes its role. The record's new field is optional.
 
 **Tests.** `TestANodeThatWouldDisplaceAStoreIsRefused` and `TestAStoreOutOfReachIsReplacedOnlyOnceControlHasLostItToo` in internal/node, and `TestOneStoreUnderTwoSpellingsIsNotCountedTwice`.
+
+**Role.** Store.

@@ -5,3 +5,5 @@
 **Cause.** The limit on handshakes took the relays' spare CPU from their size, which is the least of what their cores and their link allow. A narrow link so looked like a sliver of a core.
 
 **Fix.** It goes by the size that the cores alone allow. `TestANarrowLinkLeavesARelaysCoresForHandshakes` fails without that.
+
+**Role.** Control.

@@ -18,3 +18,5 @@ one late packet, which any jitter brings. Only a relay that never sends more tha
 **Attempts.** Cutting sooner when the queue grows fast saved a fifth of the loss, and is kept. Retransmitting the audio at once kept the queue full for 3 s. [The journal](../bandwidth.md#wrong-guesses) has both.
 
 **Test.** `TestADownlinkThatNarrowsKeepsItsAudio` in internal/relay, expected to fail.
+
+**Role.** Relay.

@@ -17,3 +17,5 @@ A copy that was made while its cell was alone has no member to miss. It is a ser
 Format: `moves` in a cell's record, and `accepted` in the directory.
 
 **Test.** `TestANewCellDoesNotCarryACopysAddressesIntoTheService`, `TestANewCellDoesNotTakeACopyForTheMember`, `TestACopyMeetsNoNewCellUntilTheOperatorHasVouchedForIt` and `TestAMoveThatTheOperatorHasVouchedForSpreads` in `internal/control/federation`.
+
+**Role.** Control.

@@ -25,3 +25,5 @@ A plan that got no room still became a mark after a minute, and so did a rival i
 
 If no plan has a quorum, as when three tries have each reached another registrar, the key waits until the plans are forgotten. Replacing one sooner needs ballots, as in Paxos, through every handover too. That was not tried.
 A recovered arbiter [no longer causes it](a-recovered-arbiter-recorded-a-rival.md).
+
+**Role.** Control.

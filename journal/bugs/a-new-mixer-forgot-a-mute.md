@@ -10,3 +10,5 @@
 That also covers video pauses that the seats have forgotten, and what the mixer itself forgets after a minute. The same run now loses none of 16,542 frames.
 
 **Tests.** `TestAVerdictDoesNotDependOnHowManyRevocationsTheSeatsStillList` and `TestAKeeperRecallsAnIntervalThatItHasForgottenItself`.
+
+**Role.** Mixer.

@@ -15,3 +15,5 @@ The mixer cut an empty part, and committed an offset past those words. It then g
 **Cost.** Each new link between two relays carries what is unsaved of the ended streams, which is mostly nothing.
 
 **Test.** `TestANewStandbysCopyHasTheLastWordsBeforeAMute` in internal/relay.
+
+**Role.** Relay.

@@ -19,3 +19,5 @@ They found [a loss of video](a-successor-lacked-the-keyframe-of-late-video.md). 
 **Cost.** One or two bytes in a head, and an offset that is up to one packet earlier.
 
 **Test.** `TestAPacketAcrossATakeoverIsSavedIfTheReplayComesTooLateForItsRest`, `TestAPacketAcrossTheEdgeOfASkipIsSaved` and `TestAudioAcrossEitherEndOfAPartThatCouldNotBeEncodedIsSaved`.
+
+**Role.** Mixer.

@@ -12,3 +12,5 @@ That mends what an encoder that never connects has set.
 **Cost.** After a reload, the room learns of the devices when the page has connected, and not when it has joined.
 
 **Test.** `TestClientsThatNeverConnectLeaveTheSeatAsItWas` in e2e.
+
+**Role.** Clients.

@@ -9,3 +9,5 @@
 **Cost.** That speech is in the tracks, and not in the feed. At first the mark was only in memory, and a restart lost the block. So did a file that could not be read at a start. An empty file beside the segment now says so, and the next process hands in that whole segment, which may put mixed speech in the tracks too.
 
 **Test.** `go test ./internal/relay/packetlog -run 'CouldNot(Be)?Read'`.
+
+**Role.** Relay.

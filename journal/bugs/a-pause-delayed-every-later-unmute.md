@@ -19,3 +19,5 @@ Stepping the timestamps back as the queue drains changed nothing, since the rela
 **Cost.** An encoder that answers no ping keeps the longer wait: its bytes are those of a queue, so nothing can tell. None is pinged without need, since closing a socket with unread bytes resets it.
 
 **Test.** `TestARoundTripTellsAPauseFromAQueue` in internal/rtc/speaker, and `TestABacklogThatWasDatedByItsArrivalIsSpreadOut` in internal/recording/track.
+
+**Role.** Relay.

@@ -18,3 +18,5 @@ that is now left to [the relays' comparison](two-clients-on-two-relays.md), or t
 **Cost.** A field in the heartbeat. A relay gets 16 rooms back in a second, and their other speakers connect to a new standby once more.
 
 **Test.** `TestAnEncoderOutlivesAPauseOfItsRelay` and `TestAnEncoderOutlivesALongPauseOfItsRelayUntilAnotherConnects` in e2e, and `TestARelayGetsBackARoomWhoseEncoderStillSendsToIt` and `TestTwoRelaysGetBackARoomWhoseEncodersSendToThem` in internal/control/placement. `TestAnEncoderIsRecordedThroughALongPauseOfItsRelay` shows what is left.
+
+**Role.** Control.

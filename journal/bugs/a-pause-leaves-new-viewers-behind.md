@@ -14,3 +14,5 @@ In pauses of 2.2 s, hls.js in Chromium then played 3.6 to 3.7 s behind, where it
 A newcomer has less in their buffer, and stalls if the pause goes on, though no sooner than those who were watching.
 
 **Test.** `TestAPauseOfOverTwoSecondsLeavesNoNewViewerBehind` and `TestOnlyAFirstPlaylistInAPauseSaysWhereToStart` in internal/edge.
+
+**Role.** Clients.

@@ -12,3 +12,5 @@ A tick also no longer covers what a late loop has left unread.
 **Cost.** The feed holds for the pause. A socket keeps twice `net.core.rmem_max`, up to 32 MB; what overflows that is lost like any other packet. A relay that is behind with its reading delays the feed by as much.
 
 **Test.** `TestAPauseOfTheOnlyRelayLeavesNoGap` and `TestALongPauseOfTheOnlyRelayLeavesNoGap` in e2e, and `TestWhatWaitedThroughAPauseGoesOnlyToTheFeed` in the relay.
+
+**Role.** Relay.

@@ -14,3 +14,5 @@ and [a pause keeps only its first 10 s](../packet-log.md). The cause of that has
 **Cost.** None that was measured.
 
 **Test.** `TestAPauseOfACellsTwoRelaysLeavesNoGap` in e2e.
+
+**Role.** Relay.

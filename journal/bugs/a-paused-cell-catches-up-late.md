@@ -9,3 +9,5 @@ That was in three valid runs of three. The other cells' rooms, all openings and 
 So it is probably older than that change, and depends on spare CPU.
 
 **Test.** `bin/kitelab run scenarios/extra/cells-lost.yaml`.
+
+**Role.** Mixer.

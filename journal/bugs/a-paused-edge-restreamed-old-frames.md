@@ -11,3 +11,5 @@
 **Cost.** A frame that is being written as the pause begins still goes out on the old connection, since RTMP has no fencing. A slow ledger holds up the parts in hand too.
 
 **Test.** `TestASenderThatWasHeldUpSendsNothingStale` in internal/rtmp/restream.
+
+**Role.** Edge.

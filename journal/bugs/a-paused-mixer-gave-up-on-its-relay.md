@@ -11,3 +11,5 @@
 **Cost.** None that we know of.
 
 **Test.** `TestAPauseOfOurOwnIsNotCountedAgainstTheRelays` in the mixer.
+
+**Role.** Mixer.

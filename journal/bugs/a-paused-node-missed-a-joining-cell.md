@@ -11,3 +11,5 @@
 **Cost.** One more read of the ledger for each of those; not measured.
 
 **Test.** `TestANodeThatWasPausedWhileACellJoinedDoesNotAnswerAlone`.
+
+**Role.** Control.

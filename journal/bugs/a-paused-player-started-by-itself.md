@@ -13,3 +13,5 @@
 **Cost.** If the source changes during such a pause, that passes for the viewer's, and they must press play.
 
 **Test.** "a viewer's pause outlasts a change of source" in web/test/player.js.
+
+**Role.** Clients.

@@ -12,3 +12,5 @@ To treat `video_off` at the relay as `mute_video` is would also allow for `encod
 **Cost.** On a longer link, up to half a round trip of pictures after `camera_on`. If a keyframe is among them, the track does not decode until the next. A sender that says `stopped` is affected only if it resumes within about a second.
 
 **Test.** `go test ./internal/mixer/... -run PrecedeTheCamerasReturn`.
+
+**Role.** Mixer.

@@ -29,3 +29,5 @@ So whether the picture came back depended on whether two looks at the statistics
 say "camera off". After a `camera_on`, the picture also waits for a frame that is decoded later, since the video element still holds the one from before the pause.
 
 **The tests.** `web/test/seats.js` tries bursts of several lengths and distances. `TestAPictureThatWasTurnedOffStaysOffUntilVideoRunsAgain` does so in Chromium.
+
+**Role.** Clients.

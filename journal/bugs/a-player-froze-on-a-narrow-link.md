@@ -20,3 +20,5 @@ All seven runs ended playing sound.
 **Cost.** Once all edges have been silent for 4.5 s, a new request is made every 6 s, and not 1.5.
 
 **Test.** `web/test/player.js`, and for what remains `TestAClientThatWasFastAndGivesUpAFileIsSentLittleMoreOfIt` in internal/sys/h2.
+
+**Role.** Clients.

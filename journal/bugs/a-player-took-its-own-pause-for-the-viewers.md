@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `web/test/player.js`.
+
+**Role.** Clients.

@@ -12,3 +12,5 @@ A viewer whose clock is ahead by more than a token's life renews every 5 s. Thei
 **Cost.** In such a browser, the video loads anew at each renewal. Chromium's own HLS kept its place in a recording, within 0.5 s. It cannot seek in a room that is still live, so a replay of one lost its place there.
 
 **Test.** "a browser that plays a recording by itself gets each token in time, and keeps its place and its pause", and the two after it, in web/test/player.js.
+
+**Role.** Clients.

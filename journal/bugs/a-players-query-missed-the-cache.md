@@ -11,3 +11,5 @@
 **Not chosen.** nginx's `$arg__HLS_msn` takes the first of a repeated parameter and ignores case, where the edge takes the last. One viewer could then have stored an old playlist under a new key.
 
 **Test.** `TestViewersWhoseQueriesDifferShareWhatIsCached` in e2e, and `TestStatusAndCaching` in internal/edge.
+
+**Role.** Edge.

@@ -11,3 +11,5 @@
 **Cost.** A URL that is no control node's is reported when the request's time is up, and not at once.
 
 **Test.** `TestAProxysRefusalLeavesTheOutcomeUnknown` in `internal/wire/api`.
+
+**Role.** Clients.

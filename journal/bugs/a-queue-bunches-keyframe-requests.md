@@ -24,3 +24,5 @@ We tried that twice. Its extra reports broke two or three other tests of the rel
 
 **A third attempt,** in 80da7e79. The cause of what is left is that a round trip which starts late says nothing of a stall before it. So we followed every request with one, and counted the spacing from the latest time at which the request can have arrived, less 90 ms.
 That left 3 seeds of 600 with moves. But a room that floods its relay then got its keyframes sooner, and forwarded 2.1 times an honest room's packets, where `TestAHostileRoomCostsAboutItsPrice` allows twice. We did not keep it.
+
+**Role.** Relay.

@@ -35,3 +35,5 @@ To log paused video and leave it to the air log would save that. It was not buil
 
 **Test.** `go test ./internal/relay -run 'APause|HadStoppedPasses'`, and `TestVideoThatARelayTookBeforeItHeardOfCameraOnIsKeptOnlyOnProof` in internal/room.
 The model relays in the tests of mixers and stores now mark video with the count, as real ones do.
+
+**Role.** Edge.

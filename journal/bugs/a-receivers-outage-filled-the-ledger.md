@@ -21,3 +21,5 @@ Each room of a round takes one more read. `BenchmarkTheOutbox`, alternately on t
 | a webhook | 334, 324, 352 | 260, 340, 315 | 459, then 471 |
 
 **Test.** In control, `TestChangesWaitForAReceiverThatIsTooFarBehindButTheShowGoesOn` and `TestAnOutboxStaysSmallWhileTheLedgersDisksAreNearlyFull`.
+
+**Role.** Control.

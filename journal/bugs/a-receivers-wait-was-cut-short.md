@@ -11,3 +11,5 @@
 **Cost.** One write for each 410, and one more key in a read. Restarting the control nodes with another `--webhook` no longer ends that wait.
 
 **Test.** `TestA410HoldsBackEveryNode` and `TestAShortPauseDoesNotEndALongerOne` in control.
+
+**Role.** Control.

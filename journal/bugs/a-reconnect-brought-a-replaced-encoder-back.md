@@ -13,3 +13,5 @@
 **Cost.** An encoder whose link breaks five times in 10 s waits for the first to time out. Five live encoders keep a sixth out of that edge, which tells it so. A full edge may read 64 streams that it discards.
 
 **Test.** `TestNoFurtherConnectionMakesAnEdgeHangUpOnAReplacedEncoder` in internal/rtmp/ingest. `TestNoKeyCanFillAnEdge` now expects the refusal, and one place for a key where it allowed two.
+
+**Role.** Edge.

@@ -11,3 +11,5 @@
 **Cost.** One more round for an opening with a key, until the handover.
 
 **Test.** `TestAKeyThatWasTriedAcrossARecoveryOpensItsRoomAtOnce`.
+
+**Role.** Control.

@@ -11,3 +11,5 @@
 **Cost.** A store that was started only for a recovery must be taken out by `kiteline node remove`.
 
 **Test.** `TestARecoveredCellAnnouncesNothingWithOneStoreOfThree` in `e2e`.
+
+**Role.** Store.

@@ -12,3 +12,5 @@ until they answer, and their records win. A key is looked up under both forms of
 **Cost.** Format: up to 1,000 bytes more in a stamp. Until a recovered cell has met another or removed them, its keys and its own drain are `unavailable`.
 
 **Test.** `TestARecoveredFirstCellDoesNotDenyItsService`, `TestASuperblockRemembersItsCellAndSomeOthersOfAnyService`.
+
+**Role.** Ledger.

@@ -12,3 +12,5 @@ A registrar says whether a plan is older than its directory's last change, and s
 **Cost.** Availability: a recovered cell takes no key until the service has heard of the recovery, which takes about a second. A key whose tries span any change of the directory needs all cells, unless a registrar has its room. Format 5: that header and that flag.
 
 **Test.** `TestAPlanFromBeforeARecoveryOpensNoSecondRoomBeforeTheHandover`.
+
+**Role.** Control.

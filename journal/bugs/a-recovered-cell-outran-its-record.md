@@ -17,3 +17,5 @@ The join needs no order of the lineages, which a wrong clock could upset, and no
 **Cost.** A cell that comes back with an old record may cause one more handover, and so does a recovered cell that joins a service for the first time. No format changes.
 
 **Test.** `TestCellsThatAreRecoveredWhileAThirdIsAwayAreNotTakenForIntact`, and `TestNoRecoveredCellCountsForKeysThatItHasLost`, which fails without either the join or the date.
+
+**Role.** Control.

@@ -11,3 +11,5 @@
 **Cost.** A new edge is ready only once a control node has written the directory.
 
 **Test.** e2e `TestAnotherCellsEdgeServesARecoveredCell`.
+
+**Role.** Edge.

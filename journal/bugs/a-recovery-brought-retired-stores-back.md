@@ -12,3 +12,5 @@ At first stamps had only the count, and a retired store could not be told from o
 **Cost.** Format: the roster, five bytes for each store. A store that was removed by mistake lists itself again when it starts.
 
 **Test.** `TestARecoveryUnlistsTheStoresThatWereReplaced` and `TestARecoveryWithAStoreAwayUnlistsOneThatWasReplaced` in `internal/recording/recovery`.
+
+**Role.** Store.

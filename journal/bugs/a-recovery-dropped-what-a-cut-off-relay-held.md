@@ -20,3 +20,5 @@ An upload for a recovered room reads that room's earlier tables. Other uploads r
 
 **The tests.** `TestSpeechThatAnotherRelayAttestsOutlastsARecovery` with three relays in four orders, `TestUploadsThatCrossDoNotMissEachOther`, and
 `TestAnUploadIsNotAnsweredBeforeAllThatItProvesIsSaved`.
+
+**Role.** Store.

@@ -13,3 +13,5 @@
 **Cost.** After such a recovery, new features wait for a store that is listed and absent, until it is removed. A cell of the older format in a service of several was not tried.
 
 **Test.** `TestARecoveryDoesNotEndARollingUpgrade` and `TestAfterARecoveryTheFormatWaitsForTheNodesThatHaveYetToRegister`.
+
+**Role.** Store.

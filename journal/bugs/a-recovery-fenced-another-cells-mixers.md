@@ -24,3 +24,5 @@ The stores were first asked before the halt. In those seconds new control nodes,
 `TestARecoveredCellAnnouncesNothingWithOneStoreOfThree` showed that. The stores are now asked after the halt, which a refusal undoes.
 
 **Cost.** One request to each store, which takes up to 3 s if the store's control nodes do not answer at all. **Test.** `TestARecoveryRefusesTheStoresOfAnotherCellThatIsServing` in recovery.
+
+**Role.** Store.

@@ -12,3 +12,5 @@ After `kiteline cell forget`, one of the first cell's keys opened a second room,
 **Cost.** One more read of the catalog in a lookup. Format: more in a stamp, and one more kind of entry.
 
 **Test.** `TestHandedOverKeysOutliveARecovery` in `e2e`.
+
+**Role.** Control.

@@ -15,3 +15,5 @@ If a forced recovery's one disk was then lost, no recording was served, and `kit
 **Cost.** Availability: such a cell needs a second store, if only an empty one. If forced, it saves nothing until one is up. Format: that name and address, in a stamp.
 
 **Test.** `TestARecoveryFromOneStoreOfTwoListsBoth`, `TestACatalogThatIsOnNoStoreIsRebuiltByForce` and `TestARecoveryFromOneStoreOfTwoNeedsForce` in `internal/recording/recovery`.
+
+**Role.** Store.

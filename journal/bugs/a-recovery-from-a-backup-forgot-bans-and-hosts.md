@@ -15,3 +15,5 @@
 **Cost.** A recovery reads the ledger's seats and annexes. A store reads the news in packs that no recovery has seen. Relays attest no bans.
 
 **Test.** `TestABanAndAHostThatOnlyTheLedgerHasOutlastEveryRecovery` in recovery, and both tests of `unrecovered_test.go` in the store.
+
+**Role.** Store.

@@ -21,3 +21,5 @@ To write the offsets to the relay's disk would not do, since commits go on after
 **Cost.** The copies are still uploaded. An upload has one more field, which an older store ignores.
 
 **Test.** `TestAfterAKillNothingThatIsSavedIsSavedAgainInARecoveredCell` and `TestWhatTheHeadsOffsetsHavePassedIsNotSavedAgain`.
+
+**Role.** Relay.

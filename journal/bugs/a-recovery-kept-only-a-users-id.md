@@ -12,3 +12,5 @@ Making the join wait for it would add a round of the stores to each, and a pack 
 **Cost.** About 50 bytes for each seated user in each piece of news. Up to one small pack a second for each control node, while users with metadata join. Metadata is still lost if that node dies first and the ledger is lost too.
 
 **Test.** `TestALiveRoomsTrackKeepsItsUserThroughARecovery` in recovery, and `TestASeatedUsersMetadataReachesTheStoresThoughTheyWereDownAtTheJoin` in control.
+
+**Role.** Store.

@@ -13,3 +13,5 @@ To hide a speaker's video only until their last forgotten pause ended would save
 **Cost.** None. A speaker with a forgotten pause can still lose such frames.
 
 **Test.** `TestARelayAttestsDelayedVideoOfASpeakerWhoNeverPausedIt`, whose case for format 7 shows the loss.
+
+**Role.** Store.

@@ -20,3 +20,5 @@ Only a read of the ledger for each request would close that, or a deletion that 
 That left out the commoner case: a suspended machine, whose monotonic clock stands still while its wall clock is put right on waking. Heads, other cells' files, lookups of bans and a track's download now count by whichever clock shows more (`clock.Elapsed`).
 A wall clock that steps forward costs one more read of each head, and one that steps back changes nothing. `CLOCK_BOOTTIME` would cover a suspend on Linux alone, and not a virtual machine that is resumed and then set right.
 `TestLeasesEndWhileTheMachineIsSuspended` fails on the earlier code. No machine was really suspended.
+
+**Role.** Edge.

@@ -13,3 +13,5 @@
 **Cost.** One read and at most one write of the ledger for each store.
 
 **Test.** `TestAStoreThatARecoveryHasReadKeepsItsNameOnANewMachine` in internal/recording/recovery.
+
+**Role.** Store.

@@ -18,3 +18,5 @@ To list no host after a recovery would have been simpler. But the first control 
 **Cost.** A route, and an object `stamp-probe-CONTROL-for-READER` for each pair.
 
 **Test.** `TestACellStartsAfterARecoveryThroughItsMixersHost` and `TestACellStartsAfterARecoveryThroughAHostThatNoNodeUses` in `e2e`.
+
+**Role.** Store.

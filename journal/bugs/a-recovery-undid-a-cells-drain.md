@@ -21,3 +21,5 @@ So a record says when its state was set. No cell takes a record with an earlier 
 **Test.** `TestARecoveryOnRestoredDisksKeepsAnUndrain` in `e2e`, `TestARecoveredCellEndsInItsLatestState`, `TestALoneCellIsRecoveredInItsLatestState`, `TestACellThatWasAwayUndoesNoDrainOfARecoveredOne`, `TestACellThatIsRestoredFromABackupTakesALaterDrain`, `TestARestoredCellOutrunsNoLaterDrain` and `TestAChangeAfterARecoveryOutranksThoseBeforeIt`.
 
 The same order by versions let a recovered cell [outrun what its record said of its keys](a-recovered-cell-outran-its-record.md).
+
+**Role.** Ledger.

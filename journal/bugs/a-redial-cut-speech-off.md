@@ -12,3 +12,5 @@ which is a round trip later, or a retransmission if it is lost. What it sent mea
 **Cost.** Such a seat holds three connections for that moment, where it held two.
 
 **Test.** `TestAClientThatConnectsAgainIsHeardUntilItSwitches` and `TestAReplacedConnectionIsNotHeardForLong` in internal/relay.
+
+**Role.** Relay.

@@ -13,3 +13,5 @@
 **Test.** `TestAStoreIsNotWholeUntilAnAuditFindsNothingMissing`, and e2e `TestABackupOfARefillingStoreIsWhole`.
 
 A second tester of the stores found that a store with a new name could audit before its mirror listed it, and so want nothing. It now waits for that (`TestANewStoreIsNotWholeBeforeItsMirrorListsIt`).
+
+**Role.** Store.

@@ -13,3 +13,5 @@ post a real one.
 **Cost.** One more parse of each WHIP offer; not measured.
 
 **Test.** `TestARefusedWHIPOfferChangesNothing`.
+
+**Role.** Control.

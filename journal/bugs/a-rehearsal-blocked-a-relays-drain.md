@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestARelaysDrainEndsWhileARoomThatItCarriedRehearses`.
+
+**Role.** Control.

@@ -14,3 +14,5 @@
 
 **The same after `go_live`,** found by reading that fix, and reproduced in the test. If the room went live before its guests were back, all five were refused.
 A room that has rehearsed now keeps its `speakers` until it ends, which costs the capacity of those who leave early. Resetting `peak` at `go_live` would free that, but clients are shown that field.
+
+**Role.** Control.

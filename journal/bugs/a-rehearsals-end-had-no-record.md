@@ -13,3 +13,5 @@
 **Cost.** Each store reads the changed pages after each move to the catalog, and a cell without deletions looks its rooms up at a store's start as any other does.
 
 **Test.** `TestAnEndedRehearsalIsErasedOnceItsTombstoneIsSaved` and `TestTheImagesOfARehearsalThatAnOlderBuildEndedAreErased` in internal/store, and `TestARecoveryGivesARehearsalNoRecordingAndKeepsItsIDUsed`.
+
+**Role.** Store.

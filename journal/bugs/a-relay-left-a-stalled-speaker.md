@@ -14,3 +14,5 @@
 **Cost.** A drain waits up to 30 s for a speaker who fell silent in mid-stream. It does not wait for one who was muted or sent nothing.
 
 **Test.** `go test ./internal/relay -run LosesARoomWaits`, and `scenarios/stalls.yaml`.
+
+**Role.** Relay.

@@ -45,3 +45,5 @@ These had the links of `stalls.yaml`, no mutes, and three drains among four rela
 | new, the same two in turn | 72 | 42 and 14 ms | 0 and 0 |
 
 The long losses were mostly sent to relays that drained. We did not trace them one by one. The new build met far less overload, so its runs do not show that they are gone.
+
+**Role.** Relay.

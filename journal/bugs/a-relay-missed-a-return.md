@@ -16,7 +16,7 @@
 | The relay relabels its log once it hears | A mixer that reads it meanwhile has dropped those packets, and the room may have ended. |
 | No margin | A mute's secrecy would rest on clocks that agree exactly. |
 
-**It is fixed in part.** The loss was the rest of the cut, however long. It is now 2 s and the slack: 3.06 s in the drill, where it had been 4.26, so the drill still fails. A page's slack is its worst packet's, so sound waits for the video's `encoding_ms` too.
+**It is fixed in part.** The loss was the rest of the cut, however long. It is now 2 s and the slack: 3.06 s in the drill, where it had been 4.26, so the drill still fails. Those 3.06 s are now in the quarantine, where the audit finds every packet of them. A page's slack is its worst packet's, so sound waits for the video's `encoding_ms` too.
 There is no slack, and so nothing is saved, in another relay's copy, after the relay's restart, or once its clock has been set back. A relay that heard of the mute and missed only its end has not logged the media at all.
 
 **A relay that hears of the return late** also dropped what a stalled link delivered afterwards: 2 s, after a pause of 3 s in the lab. It reads each control node's clock every second anyway, so it now knows by how much it is ahead of them.
@@ -42,3 +42,5 @@ It counts the return from the ledger's date, plus that, plus 300 ms. With no rea
 **Cost.** A copy of each packet of a muted encoder, and up to 64 MiB for each loop in a cut. The first 0.5 s are still lost, and all is if the relay dies, the room ends first, or no clock was read for 30 s.
 
 **Test.** `TestARelayThatMissesOnlyAReturnToTheAirSavesWhatFollowedOnceItHears`.
+
+**Role.** Relay.

@@ -14,3 +14,5 @@ That happened in five of the seven, but each time to the later client's offer, w
 **Cost.** Such an offer is made again. The field is optional, and an older relay ignores it.
 
 **Test.** `TestARestartedRelayRefusesAnOfferForItsEarlierRun` in internal/relay. The end-to-end test reports the known issue only if control has logged such a read, and otherwise fails as before.
+
+**Role.** Relay.

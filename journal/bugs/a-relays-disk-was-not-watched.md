@@ -12,3 +12,5 @@ It stays ready: it still serves its speakers, and `kiteline up` would otherwise 
 **Cost.** One sync in 5 s.
 
 **Test.** `TestADiskThatWouldTakeNoSpeechShowsBeforeAnyOutage`.
+
+**Role.** Operation.

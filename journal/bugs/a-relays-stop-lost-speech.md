@@ -14,3 +14,5 @@ To tell the speakers to move would need a new message, and the packets on their 
 **Cost.** A relay with speakers on air takes up to 1 s longer to stop. Listeners and the feed still lack that moment, which only a drain avoids. Speakers over TCP are cut off at once, as before.
 
 **Test.** `TestWhatIsSentToARelayAsItStopsIsKept` in e2e.
+
+**Role.** Relay.

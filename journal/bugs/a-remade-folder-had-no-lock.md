@@ -13,3 +13,5 @@
 **Cost.** One `stat` for each pack, beside its two syncs.
 
 **Test.** `TestAFolderThatIsMadeAgainHasOneUser` in internal/node, and `TestAStoreThatHasLostItsFolderCountsForNoCopy` in internal/store.
+
+**Role.** Store.

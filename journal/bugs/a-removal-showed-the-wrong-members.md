@@ -11,3 +11,5 @@
 **Cost.** A new field in the answer.
 
 **Test.** e2e `TestTheRemovalOfAnotherCellsMemberShowsThatCellsMembers`.
+
+**Role.** Control.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestACellThatIsRecoveredAfterItsRemovalHandsItsKeysOver` in `internal/control/federation`.
+
+**Role.** Control.

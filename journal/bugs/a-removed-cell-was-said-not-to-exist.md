@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** That test now repeats the removal.
+
+**Role.** Control.

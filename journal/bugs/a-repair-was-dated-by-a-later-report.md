@@ -11,3 +11,5 @@
 **Cost.** One comparison for each packet.
 
 **Test.** `TestNoRandomShowLetsOutWhatWasCapturedOffAir/browser21`.
+
+**Role.** Relay.

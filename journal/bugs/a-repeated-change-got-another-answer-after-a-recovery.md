@@ -11,3 +11,5 @@
 **Cost.** New changes of earlier rooms get that answer too, for that minute. Reads say at once that the room has ended.
 
 **Test.** `TestARecoveryKeepsTheLastSegmentAndTheNewestRoom` in `e2e`.
+
+**Role.** Control.

@@ -14,3 +14,5 @@ So for 10 s the standby now refuses older clients as busy. It does not end them,
 **Cost.** One write more for such a post, which counts against the speaker's rate of changes. If the encoder never connects, the earlier client has no standby for 10 s. A relay that is cut off from control keeps the earlier client until it has the seats again.
 
 **Test.** `TestAnEncoderTakesOverFromABrowserAtOnce` in e2e, `TestATakeoverIsInTheLedgerBeforeTheEncoderIsAnswered` in internal/control, and `TestATakeoverKeepsOnlyOlderClientsFromTheStandby` in internal/relay.
+
+**Role.** Control.

@@ -16,3 +16,5 @@ Now only a relay's refusal ends it. If its relay still serves it 10 s after a re
 and its leave is refused, so that the seat times out.
 
 **Test.** `TestAClientThatWasReplacedCannotChangeTheSeat` in internal/control, and `TestABrowserThatWasReplacedHidesNobodysVideo` and `TestAnEncoderThatNeverConnectsLeavesTheHostOnAir` in e2e.
+
+**Role.** Control.

@@ -24,3 +24,5 @@ The earlier client was then on air until the later one had reconnected.
 **Cost.** One read of the ledger, of at most 300 ms, for each offer of a named client in a failover with no standby. That was not measured at scale. If the read fails, or the latest client takes over 5 s, the first offer wins until it has connected.
 
 **Test.** `TestTheLatestClientOfASpeakerIsFirstAtARelayThatKnowsNeither` in e2e. It replaces an expected failure of the relay alone, which cannot know.
+
+**Role.** Relay.

@@ -12,3 +12,5 @@ A DTLS alert from the relay was weighed. It can be lost, and relays of the last 
 **Cost.** One more offer from a Go speaker or an edge whose link stalls for 2 s.
 
 **Test.** `go run ./scripts/e2e -run StopsSoonAfterAnotherClient`.
+
+**Role.** Clients.

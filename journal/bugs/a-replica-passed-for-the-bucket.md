@@ -17,3 +17,5 @@ at a listed host reads it at once. It gets one try, since a replica that copies 
 Format: the key `bucket-hosts`, the objects `stamp-probe-NODE`, and a route to read them.
 
 **Test.** `TestANodeOnAReplicaOfTheBucketStaysOut`, `TestACellGoesOnFromAReplicaOfTheSameName` and `TestACellGoesOnFromAReplicaOfAnotherName` in `e2e`.
+
+**Role.** Store.

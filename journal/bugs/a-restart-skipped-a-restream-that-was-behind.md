@@ -23,3 +23,5 @@
 - three times after the edge had found nothing listening at the destination. That is an FFmpeg which is started anew for each connection. In the run whose log was read, the successor got through 18 s after its first try.
 
 None of those is a fault of the hand-over. The test's timing is unchanged.
+
+**Role.** Edge.

@@ -11,3 +11,5 @@
 **Cost.** A start takes 200 ms longer for each source that is down, and about 3 s if none answers.
 
 **Test.** `TestARestartedEdgeNeverServesABannedUser`.
+
+**Role.** Edge.

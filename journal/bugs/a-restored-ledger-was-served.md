@@ -11,7 +11,7 @@ consent. A running node was never asked to check again, and stores that had chan
 **Fix.** The ledger itself says whether it has been vouched for. Every cold start writes the key `doubt`, and the fence of every transaction
 compares that it is absent, so it also stops nodes that were only paused. Nodes write their verdicts into the ledger, so no address is needed. A control node lifts
 the doubt when nobody objects and all stores but one have vouched from stamped disks. Each pack and each change is on two stores, so one of those has seen it.
-No node saves a mark of a ledger in doubt, so a wrong ledger spoils no folder. The rules are in [ledger.md](../../docs/ledger.md#verification).
+No node saves a mark of a ledger in doubt, so a wrong ledger spoils no folder. The rules are in [ledger.md](../../docs/design/ledger.md#verification).
 
 An etcd of the operator's has no cold start of ours. There a node raises the doubt when it starts, or has not renewed its mark for 10 s, unless another node has stayed on the ledger. So a node that is
 running can still miss a restore to a copy from the 10 s before it lost contact, until two others object.
@@ -24,3 +24,5 @@ is listed as up stays silent, and so does the first start of a cell. One node th
 **Test.** `TestARestoredLedgerIsNotServedWhileTheStoresAreDown`, `TestARestoredEtcdOfTheOperatorsIsNotServedWhileTheStoresAreDown` and `TestStoresOnEmptyDisksAreNoWitnesses` in `e2e`. Two older tests waited for a wrong ledger to
 be *ready*: `TestOneRestoredStoreCannotVouchForARestoredLedger` and `TestAMistakeWithTheControlDisksDestroysNothing`. They now demand that it is not. The store on a
 wrong disk in the first now gets a clone's, since a wrong ledger no longer stamps any.
+
+**Role.** Ledger.

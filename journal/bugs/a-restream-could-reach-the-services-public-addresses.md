@@ -11,3 +11,5 @@
 **Cost.** A destination that shares an address with the service's CDN is refused.
 
 **Test.** `TestTheServicesOwnHostsIncludeItsPublicOnes` in internal/edge.
+
+**Role.** Edge.

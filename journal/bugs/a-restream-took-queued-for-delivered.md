@@ -17,3 +17,5 @@ That alone still lost 4 s at a SIGTERM. The heartbeats stopped at the signal, so
 
 **Test.** internal/rtmp/restream/backlog_test.go, and `TestASignalledEdgeWaitsForADestinationThatIsBehind` in e2e.
 With twelve cells on three cores, that failed one run of four. Its FFmpeg listens again only after a restart, the successor's retries reached it 6.4 s later, and the stream was then over 10 s behind and skipped.
+
+**Role.** Edge.

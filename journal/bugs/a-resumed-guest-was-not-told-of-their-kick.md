@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestARecentKickIsOwedToAClientHoweverFarBehind` in room.
+
+**Role.** Control.

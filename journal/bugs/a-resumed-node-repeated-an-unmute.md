@@ -20,3 +20,5 @@ archivist moves fewer rooms at a time if they have many.
 
 **Test.** `TestAResumedNodeDoesNotRepeatAnUnmute` in e2e. `TestACopyOfARequestChangesNothingHoweverLateItComes`,
 `TestARequestThatWasAbandonedDuringTheReadIsNotWritten` and `TestAChangeIsDroppedAtItsDeadlineThoughItsTimerIsLate`.
+
+**Role.** Control.

@@ -11,3 +11,5 @@
 **Cost.** One more small key in a read that was made anyway.
 
 **Test.** `TestANodeThatReturnsPostsNothingOfARoomThatWasRetiredMeanwhile` in control.
+
+**Role.** Control.

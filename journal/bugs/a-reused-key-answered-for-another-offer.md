@@ -12,3 +12,5 @@ got that one's `leave` event, and the seat stayed taken. Both are promised `key_
 **Cost.** Format: the digest in an answer, and one more refusal by a relay. Answers of older formats are compared as they were.
 
 **Test.** `TestAnotherOfferUnderTheSameKeyIsRefused` in `internal/relay`, and `TestAWHIPDeleteThatReusesAKeyForAnotherSessionIsRefused` in `internal/control`.
+
+**Role.** Relay.

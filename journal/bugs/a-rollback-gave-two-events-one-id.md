@@ -28,3 +28,5 @@ A page still passes over the nodes of another cell that is not upgraded.
 They now follow the events, which is true in both cases. A room notes the timeline in which it was opened, and only a room of another timeline, or of an unknown one, sends them. That costs one message for each such resume.
 A room's age by the clock was not used, since a cold start may set the room clock afresh. The audit allows the seats of just the version that a follower has reached.
 `TestAResumeWithNoBookmarkGetsTheSeatsOnlyAfterAColdStart` in internal/control tests it, as does the end of the test above.
+
+**Role.** Control.

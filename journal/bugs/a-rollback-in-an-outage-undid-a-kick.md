@@ -31,3 +31,5 @@ a key four times a second. Neither was measured. Format: the key `stand-ins`.
 
 **Test.** `TestARollbackInAnOutageOfTheStoresDoesNotUndoAKickWithNoOtherDiskLeft` and `TestARollbackInAnOutageOfTheStoresWaitsForTheirStandIns` in `e2e`, and internal/ledger/standins_test.go.
 Five tests that start a cell without the folders of those nodes now give the operator's word first.
+
+**Role.** Ledger.

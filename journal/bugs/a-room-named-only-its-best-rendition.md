@@ -5,3 +5,5 @@
 **Fix.** A room has `adaptive_feeds` too. Changing `feeds` was not chosen, since programs read that playlist as a media playlist, as it is documented.
 
 **Test.** `TestARoomNamesItsAdaptivePlaylistBesideItsFeed` in internal/control.
+
+**Role.** Control.

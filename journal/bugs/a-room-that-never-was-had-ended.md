@@ -11,3 +11,5 @@
 **Cost.** One more read for a request that names a room which has just been deleted.
 
 **Test.** `TestARoomThatNeverExistedHasNotEndedByItsDeletion` in control.
+
+**Role.** Control.

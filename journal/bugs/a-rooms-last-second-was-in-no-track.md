@@ -18,3 +18,5 @@ What exceeds a part's 6 MB holds its offset back, and the relays hand it in.
 **Cost.** Each speaker who is on air at the end now has a track, with their last second and the video back to its keyframe. The end of a playlist can come up to 400 ms later. There is no further pack or commit, and no new format.
 
 **Test.** `TestAFeedEndsWithAllThatCameBeforeTheCutoffMixedOrSaved`, also through a refusal and a takeover, and `TestTheTracksThatEndAFeedAreCommittedAsItsAddendum`.
+
+**Role.** Mixer.

@@ -11,3 +11,5 @@
 **Cost.** An older build misreads the marked line. A rotation that one began goes on once the operator has marked the new line, as the error says.
 
 **Test.** `TestARotationNeverEndsWithTheOldSecret`.
+
+**Role.** Operation.

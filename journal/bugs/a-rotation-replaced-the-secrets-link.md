@@ -11,3 +11,5 @@
 **Cost.** A caller who may not give the file that owner gets an error.
 
 **Test.** `TestARotationKeepsTheSecretsLinkAndMode`.
+
+**Role.** Operation.

@@ -12,3 +12,5 @@ Tokens that follow no stream cannot be reached, and the runbook now says when th
 **Cost.** A token is parsed once more for each stream.
 
 **Test.** e2e `TestASeatedSpeakerOutlivesARotationOfTheSecret`.
+
+**Role.** Operation.

@@ -13,3 +13,5 @@
 **Cost.** One comparison for each frame.
 
 **Test.** `TestARoundTripBetweenTwoVisitsSaysNothingOfTheQueueThatBothMet`.
+
+**Role.** Relay.

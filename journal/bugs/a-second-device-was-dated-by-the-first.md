@@ -11,3 +11,5 @@
 **Not covered.** Eight bits of a stream's name are a hash of its client's, so a device that replaces another without a leave has its own estimator too. That fails if neither names a `client`, and for one pair in 256. The live mix still has one estimator for each speaker.
 
 **Test.** `go test ./internal/mixer/leftover -run NotDatedByTheLast`.
+
+**Role.** Mixer.

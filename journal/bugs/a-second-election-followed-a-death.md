@@ -16,9 +16,13 @@ While the leader answers and no other could be elected without it, Raft's clock 
 | Forbid a slow leader to hand over while a member is missing | The other member does less as a follower, so that can still help. It was not tried. |
 
 **Cost.** With a member missing, a leader that loses its last follower knows so up to 1.2 s later. It can commit nothing in either case.
-**The run of 4,000 rooms was not repeated.** Browsers still all begin at the first node of their list.
+**In [four later runs of 4,000 rooms](../runs/separate-machines.md#4000-rooms)** no player stalled at the leader's death. Three had one election, and in the other a slow new leader handed over on purpose.
 
 **Test.** `TestADeadNodesClientsSpreadOverTheOthers` in api, a case in `web/test/service.js`, and `TestTheLastTwoMembersKeepTheirLeaderThroughAPause` in the ledger's member.
 
 **With signaling streams.** `e2e/rehearsal -rooms 4000 -streams 4` had one election in each of five runs on 32 cores, and commits were at most 436 to 689 ms late. A sixth run was cut off by a time limit, with no output.
 That is still no proof: it has 16,000 streams where the large run had 24,000, its leader is frozen and not killed, and no build from before the fix was run so.
+
+**With 24,000 streams** the rehearsal had one election, both [with API nodes and without](../api-nodes.md#measurements). With them, the leader has no streams to lose.
+
+**Role.** Ledger.

@@ -13,3 +13,5 @@ with no pair, so if it ever asks twice within 1 s, it does so then, and that mak
 A FIR's three copies took its place, and make good a lost request within 1 s.
 
 **Test.** `TestAfterASwapASecondRequestTakesUnderASecond` in internal/relay, expected to fail.
+
+**Role.** Relay.

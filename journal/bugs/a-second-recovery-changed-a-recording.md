@@ -12,3 +12,5 @@ A checkpoint that goes further still wins, since it proves that those parts were
 **Cost.** Four bytes for each recovered recording. It [kept a last pack from coming back after backups](a-last-pack-after-backups.md), so on disks heads are now final only if a store was away. Format: that epoch.
 
 **Test.** `TestASecondRecoveryKeepsWhatTheFirstHasServed` in `internal/recording/recovery`.
+
+**Role.** Store.

@@ -11,3 +11,5 @@
 **Cost.** Lineages are no longer small numbers.
 
 **Test.** e2e `TestASecondRestoreBringsTheCellBack`.
+
+**Role.** Ledger.

@@ -12,3 +12,5 @@ and it composed them again under its own turn, which was lower. So the refused p
 **Cost.** None.
 
 **Test.** `TestASecondSuccessorAdoptsWhatTheFirstComposedAgain` in the publisher.
+
+**Role.** Mixer.

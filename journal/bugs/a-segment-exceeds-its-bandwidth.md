@@ -42,7 +42,21 @@ That is the most that we have seen, with a little to spare, and no hard bound. T
 - Repeating frames only once the budget was spent held heavy noise still for the second half of each segment. Taking turns holds it for 7 frames at most. That needs the keyframe to be as coarse as the frames behind it, or it leaves them nothing, and the picture holds for up to 27.
 - x264's VBV was not tried. It needs the small encoding by which x264 foresees sizes, which [a fixed quantizer spares](../room-cost.md#what-each-change-gained).
 
-**Cost.** The last row's loss is a flash that stays for the rest of its segment, because it has taken the whole budget. A successor that begins in mid-segment takes its frames' share, whatever the first half took.
+**Cost.** The last row's loss is a flash that stays for the rest of its segment, because it has taken the whole budget.
 A keyframe that must remove a departed speaker is sent even if nothing is left, blurred.
 
-**Tests.** `TestAHighVoiceStaysInTheFeedThoughItOverdrawsItsBitRate`, `TestNoSegmentsExceedTheirRenditionsPeak` and `TestNoSuddenChangeOverdrawsASegmentOrHoldsItsPicture` in internal/media/real.
+**A segment that two codecs share.** A successor that began in mid-segment took its frames' share, whatever the first half had taken. We had put that at 5% from one rung and one noise. The other rung showed 22%.
+The head now has each rung's *overdraft*: the bytes by which the segment's first part exceeded its share of the peak. A new codec takes that off its budget, whether the mixer has changed or only the codec has crashed.
+It is a tagged field of about three bytes a rung, in every second head of a real room, and older mixers pass it on.
+
+| noise | largest rung's segment before, % of the peak | now |
+|---|---|---|
+| light | 122 | 94 |
+| heavy | 115 | 95 |
+| the heaviest | under 100 | 89 |
+
+We did not have the successor read the last part's table, which would put a store's read into every takeover. Nor did we give every successor the least budget, which would blur half a second at each one.
+
+**Tests.** `TestASegmentThatTwoCodecsShareStaysWithinItsPeak`, `TestAHighVoiceStaysInTheFeedThoughItOverdrawsItsBitRate`, `TestNoSegmentsExceedTheirRenditionsPeak` and `TestNoSuddenChangeOverdrawsASegmentOrHoldsItsPicture` in internal/media/real.
+
+**Role.** Mixer.

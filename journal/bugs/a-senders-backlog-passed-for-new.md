@@ -19,3 +19,5 @@
 **Not covered.** A delay that stands, or drains at under 1.125 times real time, looks like a prompt sender. It is [a limit](a-delay-inside-a-sender-let-a-mute-out.md).
 
 **Test.** `go test ./internal/relay -run SenderThatStallsAcross`.
+
+**Role.** Relay.

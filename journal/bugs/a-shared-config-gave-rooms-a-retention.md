@@ -13,3 +13,5 @@
 **Cost.** Those flags must be on the command line. A room that was made that way keeps its retention, since nothing tells it from one that was asked for.
 
 **Test.** `TestAConfigsKeyMeansWhatItsVariableMeans` in cmd/kiteline.
+
+**Role.** Operation.

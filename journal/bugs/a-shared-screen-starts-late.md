@@ -28,3 +28,5 @@ A deadline of 1 s was tried, and lost no frame. But it puts every viewer of ever
 would break the 300 ms from its capture, and a saved part is never changed. A frame that the browser discards reaches no node at all.
 
 **Test.** Such video is now [saved in the speaker's track](../saved-tracks.md): `TestVideoThatABrowserHoldsBackIsInTheFeedOrItsTrack` in internal/mixer/align.
+
+**Role.** Mixer.

@@ -19,3 +19,5 @@ The same wait would not do for [speakers whose two relays fail](a-mixer-with-no-
 **Cost.** When the machine of an encoder's relay dies, that room's announcements are up to 2.8 s apart and its viewers stall for about 0.8 s (both calculated), where they did not stall. A bit on trunks, in format 5.
 
 **Test.** `TestAnEncoderIsRecordedThroughAShortPauseOfItsRelay` in `e2e`, `TestAFeedWaitsAWhileForAnEncodersRelayThatHasLostItsAssignment` in the mixer, and `TestAMixerIsToldWhichPacketsAreAnEncoders` in the relay.
+
+**Role.** Mixer.

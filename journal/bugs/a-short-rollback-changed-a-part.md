@@ -22,3 +22,5 @@ A successor that adopts the packs comes too late: the edges serve the shorter he
 A pack whose parts were cleared after it was sealed is packed again if an exit follows. A proposal is larger by its cursors. After a restart of all of an operator's etcd, the cell waits for the stores, as it does with its own.
 
 **Test.** `TestARollbackOfAMomentChangesNoPart`, the same `OnS3`, and `TestAnEtcdOfTheOperatorsIsInDoubtAfterEvenAQuickRestart` in `e2e`, and `unfinished_test.go` in the recovery.
+
+**Role.** Ledger.

@@ -12,3 +12,5 @@ An acknowledged `kiteline cell drain` was undone in the same way.
 **Cost.** Speed: an opening with a key waits for one or two more rounds of stamps, which was not measured. Availability: a cell with neither stores nor stand-ins is no registrar, and answers those commands with `unavailable`.
 
 **Test.** `TestNoPlanAndNoHandoverCountsBeforeItIsWitnessed` and `TestADrainIsNotAcknowledgedBeforeItIsWitnessed` in `internal/control/federation`.
+
+**Role.** Control.

@@ -15,3 +15,5 @@ Finishing such commits from their packs at a cold start, as for parts, would ser
 **Cost.** One write to the ledger and a sync on two stores for each upload, not measured. While fewer than two stores answer, the repeat of an upload is `unavailable`, and a relay keeps its log.
 
 **Test.** `TestNeitherAnImageNorItsRepeatIsAcknowledgedWithoutWitnesses` in control, and `TestLateMediaIsAcknowledgedOnlyOnceItsCommitIsWitnessed` in the store.
+
+**Role.** Control.

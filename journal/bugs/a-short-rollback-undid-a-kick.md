@@ -15,3 +15,5 @@ outage of the stores, and no speaker could join. The same rollback also [changed
 **Cost.** Each batch of changes takes one more write to the ledger by each of up to four stores, and a sync on two. With 60 rooms on a disk that others were using, a change took 26 ms at the median and 131 at p99, where it had taken 8 and 34 (one run each). While stores are silent and not yet marked down, an answer takes 0.4 to 1.2 s longer (calculated).
 
 **Test.** `TestARollbackOfAMomentDoesNotUndoAKick`, `TestARollbackOfAMomentDoesNotUndoAKickOnS3` and `TestARollbackInAnOutageOfTheStoresDoesNotUndoAKick` in `e2e`.
+
+**Role.** Ledger.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestASignalledEdgeHandsItsRestreamOverWithoutLosingAFrame` in e2e.
+
+**Role.** Edge.

@@ -14,3 +14,5 @@ The mixer also used to note a standby's offer only if the primary's fell short a
 **Cost.** A kind of message on trunks, in format 5.
 
 **Test.** `TestAFeedThatCatchesUpPassesASilenceWithoutADeadRelay` in the mixer, whose live relay now says so, and `TestAFeedThatCatchesUpWaitsForADeadStandbyAtAGapOfThePrimary`. `TestARelayCallsAGapSilenceOnlyIfTheOtherHasNothingEither` and `TestARelayKnowsThatNobodySendsAfterAnEnd` in the relay.
+
+**Role.** Mixer.

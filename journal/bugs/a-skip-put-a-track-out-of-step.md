@@ -6,7 +6,7 @@ Half a second that was said at the end of the skip put the next 16 s of a whole 
 **Cause.** Media from skipped time ran on from the place of the skip, and a file's time cannot go back. So all that followed was pushed behind it.
 Media from before the first anchor was likewise piled at 0, and that from over an hour after the end at that hour.
 
-**Fix.** Each stretch that the feed lacks has [files of its own](../../docs/tracks.md#the-files). The stored form is the same.
+**Fix.** Each stretch that the feed lacks has [files of its own](../../docs/guides/tracks.md#the-files). The stored form is the same.
 Video whose keyframe lies across the edge gets the frames since that keyframe as preroll.
 
 A list must now know which skips hold media. It reads a chunk that crosses an edge, and does not leap over a summary that does.
@@ -24,3 +24,5 @@ An hour's show with one skip and one late chunk lists in 151 reads.
 It was the audit, which read the Opus silence of a track without sound as PCMU.
 
 **Test.** `TestMediaFromTimeThatTheFeedLacksPlaysAtItsOwnPaceAndMovesNothing`, and the others in `internal/recording/track/skip_test.go`.
+
+**Role.** Store.

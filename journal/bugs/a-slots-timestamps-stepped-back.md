@@ -10,3 +10,5 @@ To change the offset within a stream would change the bytes of a retransmission.
 **Cost.** Listeners miss the backlog and up to 200 ms after it. The track has both. Each connection has its own slots, so the two relays' timestamps can still differ by that lead.
 
 **Test.** `go test ./internal/relay -run SlotsTimestamps`.
+
+**Role.** Relay.

@@ -11,3 +11,5 @@
 **Cost.** A mixer whose codec cannot work starts it every 2 s.
 
 **Test.** `TestAMixerWhoseCodecStartedSlowlyOnceStillMixesRealRooms` in e2e.
+
+**Role.** Mixer.

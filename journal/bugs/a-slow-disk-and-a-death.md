@@ -25,3 +25,5 @@ and the only way to spare it the slow disk is to acknowledge it on one.
 **Cost.** None while a quick majority is up. One more of etcd's private fields is used.
 
 **Test.** `TestASlowControlDiskAndADeathHoldNoFeedForOver3s`, which expects the late changes, and `TestRaftWaitsForASlowMemberOnlyIfItIsNeeded`.
+
+**Role.** Ledger.

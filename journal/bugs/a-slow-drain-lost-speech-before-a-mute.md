@@ -17,3 +17,5 @@ The relay now also waits until the upper bound has not fallen for 2 s. `TestSpee
 
 The first 0.4 s still left too early, because the first answer to the relay's requests took 8 s through the queue. Waiting while the sender is heard and no round trip ends did not help, since a speaker sends almost nothing on a connection that they have left.
 So a track that stops in the middle of a slow drain now waits for the next round trip. The test on real processes then had all of 18,045 frames in their tracks, and none misplaced.
+
+**Role.** Relay.

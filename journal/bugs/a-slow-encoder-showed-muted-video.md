@@ -17,3 +17,5 @@ A prompt encoder then lacked 467 ms after each unmute, where it lacks 133, and `
 **Cost.** A field in the seats and in their exits, in format 4. A feed that is mixed late lacks the first 100 ms of each spell, as a live one does.
 
 **Test.** `TestASlowEncoderShowsNothingFromBeforeAnUnmute` in align, and `TestARelayDatesVideoByItsAudioAtAnUnmute` in the relay.
+
+**Role.** Mixer.

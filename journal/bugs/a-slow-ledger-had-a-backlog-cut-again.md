@@ -12,3 +12,5 @@ did the rest. In 3,000 overloads no recording now skips for a slow ledger. Four 
 **Cost.** None that we know of.
 
 **Test.** `TestAKickThatTheMixerHearsOfDoesNotWaitForASlowCommit` in the publisher, and seed 150 of the simulation's overloads at the time.
+
+**Role.** Mixer.

@@ -9,3 +9,5 @@
 **Cost.** Packets from under the mute stay in memory a little longer, and the hold is read once for each round trip.
 
 **Test.** `go test ./internal/relay -run UnmuteInAStall`.
+
+**Role.** Relay.

@@ -11,3 +11,5 @@
 **Cost.** A goroutine for each such request that has the header.
 
 **Test.** `TestASlowThumbnailIsAnsweredInTime` in internal/edge.
+
+**Role.** Edge.

@@ -11,3 +11,5 @@
 **Cost.** Such a speaker is back 1.25 s after their last frame from the old device, at the earliest.
 
 **Test.** `TestASpeakerWhoChangesToADeviceWithASlowerClockIsMixed` in e2e.
+
+**Role.** Mixer.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestTheNewerOfTwoClientsWithOneTokenKeepsTheSeat` in `e2e`.
+
+**Role.** Clients.

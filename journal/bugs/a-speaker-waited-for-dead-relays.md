@@ -11,3 +11,5 @@
 **Cost.** Someone who joins during an outage of over 20 s must join again. Those who have been connected keep trying.
 
 **Test.** Two cases in `web/test/failover.js`.
+
+**Role.** Clients.

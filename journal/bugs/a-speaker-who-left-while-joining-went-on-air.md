@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestASpeakerWhoLeavesWhileJoiningNeverGoesOnAir` in e2e.
+
+**Role.** Clients.

@@ -14,3 +14,5 @@ The same case then had all pictures within 32 ms, also in real rooms.
 **Cost.** Pictures that take over about 0.5 s are now late, and so only in the track, as with exact reports. Until both tracks have had a report, nothing shows the delay. Some comparisons for each frame, which were not timed.
 
 **Test.** `TestASpeakersSlowVideoIsDatedByItsCapture`.
+
+**Role.** Relay.

@@ -32,3 +32,5 @@ and could then lose the keyframe of any move in the 30 s after an unmute. `TestA
 
 A speaker whose downlink is dead at the unmute gets no check, and stays off air until one comes through. A tester of this fix saw two speakers of five missing for 6 s so. The relay gets the same packets
 as from a link that stalled under the mute and is still draining, and to play muted speech is the worse fault, so the fix stays. `TestAnUnmuteTakesEffectThoughTheDownlinkIsDead` is expected to fail.
+
+**Role.** Relay.

@@ -16,3 +16,5 @@ The allowance excuses as many bytes as a connection's price came to while it was
 At first a link that trickles, and is never silent, was still policed. Packets that come over 500 ms late, or without bounds, now earn the same credit as a silence.
 
 **Test.** `go test ./internal/relay -run LinkDelivers`.
+
+**Role.** Relay.

@@ -21,3 +21,5 @@ and `TestAStandbyForWhichFeedsHoldLosesTheRoomsThatDoNotSendToIt` in placement.
 
 **Tests that changed.** The mixer's test has a primary that says how far it has the standby's speakers, as a real one now does.
 `TestAStandbyVouchesOnlyForWhatItHasOfThePrimary` demanded that a standby forget a gap of 8 s once the speakers had moved, and now demands that it does not.
+
+**Role.** Mixer.

@@ -30,3 +30,5 @@ If the primary dies in such a cut after the end, the recording ends up to 10 s l
 
 The primary [now vouches too](a-standby-in-use-was-not-waited-for.md). But a failover ends either wait: a relay that is paused looks as a dead one does, and one that is degraded may stay so, while the feed must go on within 3 s.
 What only that relay had is then left out. It is [a known issue](../packet-log.md).
+
+**Role.** Relay.

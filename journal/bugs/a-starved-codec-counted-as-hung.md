@@ -11,3 +11,5 @@
 **Cost.** One read of `/proc` for each part. On a starved machine a codec that really spins is killed later.
 
 **Test.** `TestACodecThatIsStarvedIsNotTakenForHung` in the real engine.
+
+**Role.** Mixer.

@@ -19,3 +19,5 @@
 **Cost.** One more of etcd's private fields is used. While an eviction waits, a second fault may need the dead member back.
 
 **Test.** `TestAStarvedMemberAndAnotherGoOnAfterTheThirdHasDied` and `TestAStarvedMemberStopsWithoutApplyingItsBacklogAndLosesNoneOfIt`.
+
+**Role.** Ledger.

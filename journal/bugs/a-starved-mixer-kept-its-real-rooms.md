@@ -13,3 +13,5 @@ A turn's first part is allowed 2 s. Admission's brake reads the same figure.
 **Cost.** A mixer whose only real room outgrows its cores is degraded, and its other rooms move too. Not measured.
 
 **Test.** `TestARealRoomLeavesAMixerThatIsShortOfCPU` in e2e, and `pace_test.go` in the mixer.
+
+**Role.** Mixer.

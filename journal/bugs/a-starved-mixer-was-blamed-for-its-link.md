@@ -13,3 +13,5 @@
 **What is left.** A mixer that gets no core for 450 ms is still taken for dead, as a paused one must be.
 
 **Test.** `TestAStarvedMixerLosesNoRoomsToOthersOnItsCores` in internal/control/health.
+
+**Role.** Control.

@@ -36,3 +36,5 @@ So each relay now tells the other when its last report arrived, and what time th
 Such a tie dates only reports that were written before it, since a clock may stand still afterwards.
 
 **Cost.** The backlog waits for one report at the other relay. The test's third case is no longer expected to fail.
+
+**Role.** Relay.

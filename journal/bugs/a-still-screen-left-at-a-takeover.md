@@ -11,3 +11,5 @@
 **Cost.** The tile is still missing until the keyframe has come, for about a second.
 
 **Test.** `TestAStillScreenStaysInTheFeedWhenItsRoomChangesMixer` in e2e.
+
+**Role.** Mixer.

@@ -11,3 +11,5 @@
 **Cost.** A balancer with no such fallback loses a lone edge that much sooner.
 
 **Test.** `TestASignalledEdgeWaitsForADestinationThatIsBehind` in e2e.
+
+**Role.** Edge.

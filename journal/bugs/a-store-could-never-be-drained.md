@@ -11,3 +11,5 @@
 **Cost.** One more write to the ledger for each move to the catalog.
 
 **Test.** `TestADrainDoesNotWaitForPacksThatTheLedgerDoesNotKeep`, and e2e `TestAFailedDeletionIsFinishedAndHoldsUpNoDrain`.
+
+**Role.** Store.

@@ -14,3 +14,5 @@ writes to the bucket also stamps it each second, and only with the mark of a led
 **Cost.** One PUT a second for each control node and mixer. A cold start waits for S3, which must answer within 2 s.
 
 **Test.** `TestAStoreThatWasDownAtTheBackupDeletesNothingFromS3`, `TestAStoreThatWasPausedAtTheBackupDeletesNothingFromS3` and `TestASlowBucketAfterARestoreLosesNothing` in `e2e`.
+
+**Role.** Store.

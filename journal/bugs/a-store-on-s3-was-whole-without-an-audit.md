@@ -13,3 +13,5 @@
 **Cost.** One listing for each 1,024 packs at each start, eight at a time, for which readiness waits: by estimate, three minutes for each day of a full cell's history at 100 ms a listing. Stores are also unready while S3 cannot be listed. No feed waits for them.
 
 **Test.** `TestAStoreOnS3IsWholeOnlyAfterAnAuditOfItsOwn` and `TestAStoreOnS3IsNotWholeBeforeItHasListedEveryPackRange` in internal/store.
+
+**Role.** Store.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestASuperblockKeepsASaltThatARecoveredLedgerLacks` in `internal/ledger`.
+
+**Role.** Ledger.

@@ -11,3 +11,5 @@
 **Cost.** In a cell of four stores or more, its packs have a fourth copy until it is up again.
 
 **Test.** `TestAStoreThatIsTakenForDownStillCopiesItsShare` in `internal/store`.
+
+**Role.** Store.

@@ -11,3 +11,5 @@
 **Cost.** A store that has missed one third copy is unready for as long as it takes to fetch that.
 
 **Test.** `TestAStoreThatHasFallenBehindIsUnreadyWhileItCopies` in internal/store.
+
+**Role.** Store.

@@ -13,3 +13,5 @@
 **Cost.** Up to 4,096 `stat` calls a second, and a further audit or two of a range after each change. The backup holds deleted packs until its second `rsync`. A loss inside `overflow.zip`, or of that file, is still found by the scrubber.
 
 **Test.** `TestTheNextAuditMissesFilesThatWereRemoved` in internal/store.
+
+**Role.** Store.

@@ -13,3 +13,5 @@ That let in a mixer whose flag named another service with a bucket of the same n
 **Cost.** A bucket that was copied to another name can be used only after `kiteline recover`. Mixers need the right to get objects, and a node on a new folder cannot start while S3 is down.
 
 **Test.** `TestANodeWithTheWrongS3FlagStaysOut` in `e2e`.
+
+**Role.** Store.

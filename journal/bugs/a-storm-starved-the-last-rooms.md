@@ -77,3 +77,5 @@ That run went on for about 160 s after the load, and the lab reads back for at m
 **Cost.** On shared cores, control, stores and edges now yield to mixers. A mixer's report of how long its saves take is 25 ms older. Mixers used about 4 cores before and after.
 
 **Test.** `TestAThousandRoomsGetTheirReplaysAsSoonAsAFewHundred`, `TestARoomWhoseCutterHasLostItsCoreHoldsUpNoOtherRoomsCommits`, `TestCallsToASlowPublisherHoldNobodyUpAndKeepTheirOrder` and `TestEveryThreadGetsTheNiceValue`. Only the scenario shows what the priority gains.
+
+**Role.** Mixer.

@@ -12,3 +12,5 @@ at version 0, and said farewell.
 **Cost.** None.
 
 **Test.** `TestAStreamAtANodeThatWasAwayDoesNotGoBackToVersionZero` in e2e, and `TestAStreamWhoseRoomHasLeftTheMirrorClosesWithoutAWord`.
+
+**Role.** Control.

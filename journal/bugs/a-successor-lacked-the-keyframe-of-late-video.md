@@ -12,3 +12,5 @@ The same run then passed, once, with 289,509 frames checked.
 **Cost.** A replay has one more GOP if a keyframe lies just before the head's end. The relays used 0.47 cores before and 0.49 after, in one run each, with [each packet's slack](a-relay-missed-a-return.md) added too. A takeover of thousands of rooms was not measured.
 
 **Test.** `TestAReplayHasTheKeyframeOfVideoThatIsUnsavedThoughTheNextPartNeedsOnlyALaterOne` and `TestAReplayHasWhatIsUnsavedHoweverOldAndOnlyContextThatIsNeeded`.
+
+**Role.** Relay.

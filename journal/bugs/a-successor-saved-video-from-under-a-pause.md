@@ -17,3 +17,5 @@ So that this seldom costs context, a room with at most 25 pauses keeps each for 
 A store now leaves out video of unbounded age for 3 s after a pause, as a mixer does.
 
 **Test.** `TestASuccessorSavesNoContextFromUnderAVideoPause`.
+
+**Role.** Mixer.

@@ -11,3 +11,5 @@ At first only ICE checks counted as swollen. The lab then lost 3.4 s of a stock 
 **Cost.** More muted packets wait in memory, within the same 5 MiB.
 
 **Test.** `go test ./internal/relay -run ThatWaitedInAStall`.
+
+**Role.** Relay.

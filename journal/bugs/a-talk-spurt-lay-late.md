@@ -8,6 +8,11 @@
 
 **Fix.** When the report comes, the relay logs the spurt's last packet again, with the time that the report implies. A mixer or a store then places it by the sender's clock, and the rest of the spurt by that packet. In the test the spurt lay 4.1 s late, and now lies within 0.1 s. `tunnels.yaml` was not run again for this.
 
-**What is left.** The report has to reach the relay within about a third of a second of the spurt, before the mixer has saved it. A slow drain can take longer, which is an open known issue. We tried the test's stall with reports 0.3, 1 and 3 s after the spurt. With up to 1 ms between the backlog's packets, the spurt lay within 2 ms of its place. With 2 or 4 ms it lay 4.2 to 4.4 s late in three of six cases, and with 6 to 10 ms it lay 4.6 to 4.9 s late in all nine. No packet was lost. A sender that sends no report gives nothing to go by.
+**The second fix.** The report had to reach the relay within about a third of a second of the spurt, before the mixer had saved it. With 2 or 4 ms between the backlog's packets the spurt still lay 4.2 to 4.4 s late in three of six cases, and with 6 to 10 ms it lay 4.6 to 4.9 s late in all nine.
+A mixer now keeps an unmixed packet open for up to 3 s while neither it nor any later packet of its flow has bounds or a time on the sender's clock. It already waited as long for packets whose timestamps may have stood still. All nine cases now lie within 0.1 s.
 
-**Tests.** `TestATalkSpurtThatEndsInAStallLiesInItsPlace`. `TestATalkSpurtThatEndsInAStallLiesInItsPlaceAfterASlowDrain` is expected to fail: with 6 ms between packets the spurt is 4.55 s off, and the bound is 4.7 s.
+**Cost.** Those packets hold their source's offset back meanwhile, so the relays may sync them. A sender that sends no report still gives nothing to go by.
+
+**Tests.** `TestATalkSpurtThatEndsInAStallLiesInItsPlace` and `TestATalkSpurtThatEndsInAStallLiesInItsPlaceAfterASlowDrain`.
+
+**Role.** Relay.

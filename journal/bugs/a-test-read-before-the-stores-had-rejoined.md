@@ -9,3 +9,5 @@
 **Fix.** The test waits until the stores are ready, and then makes the same checks. It also waits for its etcd, whose certificates the command read half written in one run of 16.
 
 **Cost.** None.
+
+**Role.** Tests.

@@ -13,3 +13,5 @@ Of 1,000 runs on three busy cores, six took over 30 s, and one more did not end 
 **Cost.** None.
 
 **Test.** The same.
+
+**Role.** Tests.

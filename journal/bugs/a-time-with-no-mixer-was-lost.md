@@ -7,7 +7,7 @@ and of any time in which a cell had no mixer.
 
 **Cause.** No other mixer can claim a room without the ledger, and a relay kept 4 s whether or not anyone had mixed them.
 
-**Fix.** A mixer tells both relays how far its feed is safe, and they keep the rest in [an archive](../../docs/relay.md#the-packet-log). Before a room skips any time, its mixer asks for that time, and mixes what there is.
+**Fix.** A mixer tells both relays how far its feed is safe, and they keep the rest in [an archive](../../docs/design/relay.md#the-packet-log). Before a room skips any time, its mixer asks for that time, and mixes what there is.
 
 - The replay runs 8 s ahead of the mixer, so neither a relay's loop nor a mixer's memory takes it all at once.
 - What a speaker said before a mute, a kick or the end is kept too, for mixers alone. The position of the exit keeps them out of every later part, as it does in any feed that is behind.
@@ -29,3 +29,5 @@ and does nothing for a cell with no mixer. The archive has since been [put on di
 The feed is live again only when the missed time has been mixed: at up to 20 times real time, or [as fast as spare CPU allows](../../docs/known-issues.md#a-feed-that-has-fallen-far-behind-takes-as-long-again-to-be-live). It used to jump to the present at once.
 
 **Test.** `TestAMixersDeathInAnOutageOfControlLeavesNoGap`, its like for a pause and a cut, and `TestWhatIsSaidWithNoMixerIsRecordedUpToEachExit` in e2e; `archive_test.go` in the relay, and `progress_test.go` in the mixer.
+
+**Role.** Mixer.

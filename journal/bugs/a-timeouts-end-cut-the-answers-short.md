@@ -11,3 +11,5 @@
 **Cost.** One more read for each batch of timeouts that ends a room.
 
 **Test.** `TestAnswersAreKeptForAMinuteAfterATimeoutEndsTheRoom` in control.
+
+**Role.** Control.

@@ -20,3 +20,5 @@ Every other wait of both packages was read for the same mistake:
 **Cost.** A backend that takes over 10 s gets a second call from each viewer.
 
 **Test.** `web/test/access.js`, `web/test/player.js`, and `TestARenewalThatHangsIsTriedAgainWithMoreTime` in player. The buttons' limit has none.
+
+**Role.** Clients.

@@ -17,3 +17,5 @@ What is still over 60 ms behind gets blocks that overlap.
 **Cost.** A tool that only counts samples stays late after a correction that came over 10 s late, as before.
 
 **Test.** `internal/recording/track/write_test.go`.
+
+**Role.** Store.

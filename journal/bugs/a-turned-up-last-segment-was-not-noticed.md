@@ -11,3 +11,5 @@
 **Cost.** A store that missed a recovery also asks for another if it alone holds a further segment that was never committed. It cannot tell.
 
 **Test.** `TestAStoreWithALastSegmentABanOrAHostThatNoRecoveryFoundAsksForAnother`.
+
+**Role.** Store.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestARecoveryFromTheWrongPacksChangesNothing` in `internal/recording/recovery`.
+
+**Role.** Store.

@@ -11,3 +11,5 @@
 **Cost.** Shelves that the store rightly lacks are audited once in each pass.
 
 **Test.** e2e `TestAStoreRestoresAShelfThatHasVanished`.
+
+**Role.** Store.

@@ -28,3 +28,5 @@ transaction (calculated). A shard stops at 4 KiB, and its keys are then told `fu
 read for each change, of the old filter, which a room that was live at the upgrade still needs.
 
 **Test.** `TestACopyOfARequestChangesNothingAfterAnyNumberOfOthers`, `TestAViewersRequestWhoseAnswerWasForgottenDoesNotHappenAgain`, `TestAskersCannotGetAGuestsNewKeyRefused`, `TestViewersCannotGetAnothersNewKeyRefused`, `TestAViewersShardOfTheFilterDependsOnTheSalts`, `TestAHostWhoHasFilledTheirQuotaCanDeclineAnAsker` and `TestACallerWhoHasFilledTheirQuotaIsRefusedAloneAndNeverARevocation`.
+
+**Role.** Control.

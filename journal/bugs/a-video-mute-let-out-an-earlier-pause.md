@@ -13,3 +13,5 @@ the earlier pauses, which looked only at the frame's latest possible time.
 **Cost.** A frame just before a mute is withheld if it may be from an earlier pause, as it is without the mute.
 
 **Test.** `go test ./internal/room -run AVideoMuteLetsOutNoPicture`
+
+**Role.** Control.

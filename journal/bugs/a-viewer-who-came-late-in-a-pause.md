@@ -11,8 +11,10 @@
 We first tried a start 0.1 s before the end, and no wait. hls.js in Chromium showed that frame but did not play until more came, and then stayed 4.05 to 4.10 s behind in three trials. From 0.3 s it played at once, and stayed 3.87 s behind, in one.
 With the fix, five that joined late in a pause began 3.53 to 3.88 s behind. Five seconds later they were 3.59 to 4.00 s behind.
 
-Once the feed itself is over 4 s behind, a newcomer still starts a whole hold-back before its end, and [catches up](../../docs/promises.md). In mixers' pauses of 2.6 to 2.9 s that was up to 6.2 s behind, as before the fix.
+Once the feed itself is over 4 s behind, a newcomer still starts a whole hold-back before its end, and [catches up](../../docs/reference/promises.md). In mixers' pauses of 2.6 to 2.9 s that was up to 6.2 s behind, as before the fix.
 
 **Cost.** A first playlist in that part of a pause takes up to 0.6 s longer. A player that needs over 0.3 s from its playlist to its first picture can still start over 4 s behind, by the excess.
 
 **Test.** `TestAViewerWhoComesLateInAPauseIsNoFurtherBehindThanTheOthers` in internal/edge.
+
+**Role.** Clients.

@@ -19,3 +19,5 @@ At first the record came before the stamp. A ledger that went back between the t
 Format: the objects `absent/WRITER/SEQ-void-HASH` and `stamp-STORE`.
 
 **Test.** `TestALateDeleteTakesNothingThatARecoveryHasFound` in `e2e`, and `TestAVoidPackIsKeptUntilTheSuperblocksShowThat` and `TestAVoidPackIsNotDeletedIfTheLedgerGoesBackFirst` in `internal/store`.
+
+**Role.** Store.

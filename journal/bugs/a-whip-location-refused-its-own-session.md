@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestASessionsLocationTakesCandidatesAndChecks`.
+
+**Role.** Control.

@@ -13,3 +13,5 @@
 **Cost.** Three `stat` calls a second. A store that lacks a pack and cannot fetch it is unready until it can.
 
 **Test.** `TestAStoreThatIsWipedWhileItRunsSaysSoAndRefills` in internal/store.
+
+**Role.** Store.

@@ -11,3 +11,5 @@
 **Cost.** One more replay for such a room.
 
 **Test.** `TestAMixerThatWakesAfterAFailoverFetchesTheStandbysCopy` in `internal/mixer`.
+
+**Role.** Mixer.

@@ -12,3 +12,5 @@ The tester's two drills now lose nothing.
 **Cost.** One more replay for such a room. A slow standby slows a feed that is over 7 s behind, even if nobody uses it.
 
 **Test.** `TestAMixerThatWakesToANewStandbySkipsNothing` in `e2e`. It is a race: without the fix, two of its eight rooms skipped.
+
+**Role.** Mixer.

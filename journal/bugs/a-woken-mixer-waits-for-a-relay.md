@@ -14,3 +14,5 @@ A rewind of every feed that is far behind would have replayed each backlog after
 **Cost.** One more replay for each such room.
 
 **Test.** `TestAFeedThatIsFarBehindAndHasItsPacketsPassesAStandbyThatIsCutOff` in internal/mixer, whose primary now offers a replay when it is asked for one.
+
+**Role.** Mixer.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestChecksFromOtherAddressesKeepTheOneInUse` in e2e.
+
+**Role.** Relay.

@@ -14,3 +14,5 @@
 We did not make the gauge ignore a ramp's handshakes, which a review had proposed to steady the count of rooms. A flood on a slow host would then never be corrected, and a refusal is the safer error.
 
 **Test.** `TestWhatLimitsAdmission`, `TestLastingStealLowersTheSpeedForNewRoomsAlone`, `TestAllThatIsSentIsCounted` in internal/rtmp/restream and `TestAnEdgeReportsItsRestreamsWithItsViewers`.
+
+**Role.** Control.

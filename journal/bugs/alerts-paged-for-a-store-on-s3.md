@@ -11,3 +11,5 @@
 **Cost.** Three more series on each control node.
 
 **Test.** Three cases in e2e/testdata/outages.yml, which `TestEveryOutageThatStopsTheFeedsPagesForItsOwnCell` runs.
+
+**Role.** Operation.

@@ -13,3 +13,5 @@ Of the others it takes only the last recovery's, which has already judged the ea
 **Cost.** Format: the lineage in the label of a recovery's head. The catalog of a recovery that an older format abandoned still counts.
 
 **Test.** `TestTheCatalogOfARecoveryThatTookNoEffectIsIgnored` in `internal/recording/recovery`.
+
+**Role.** Store.

@@ -22,3 +22,5 @@ At first such an answer still counted against the reports that the sender had ig
 A sender that has not echoed while idle looks, until its first RTCP arrives, like one that sends none. Its late frames and its answer arrive just as those of such a sender on a clear path would.
 To wait for RTCP would leave those senders out again, and no wait outlasts every queue. So the answer counts, as a browser's echo always has.
 `TestAnAnswerThatOvertakesAllElseMisplacesNothing` shows it, and is expected to fail.
+
+**Role.** Relay.

@@ -32,3 +32,5 @@ Nothing is synced. Files from after the present, which a room clock that was set
 A feed that is far behind may hold for a minute beside two dead relays, and an ended room's until some relay is back. Each browser is asked for one more keyframe in an outage. The files are new in format 4.
 
 **Test.** `TestWhatIsSaidWithNoMixerOutlivesTheRelay` and `TestAnArchiveOnDiskIsWaitedForRecordedUpToAKickAndErased` in e2e; `save_test.go` and `archivedir` in the relay; `catchup_test.go` in the mixer.
+
+**Role.** Relay.

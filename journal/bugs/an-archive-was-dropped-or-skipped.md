@@ -29,3 +29,5 @@ A trunk that reconnects replays about a second more.
 
 **Test.** In `e2e/archive_test.go`: `TestAnArchiveOutlivesPostsThatItsRelaysGetBack`, `TestAnArchiveIsFoundOnRelaysThatHoldNoPost`, `TestADrainOfARelayWaitsForItsArchive`, `TestATrunkThatBreaksInACatchUpLeavesNoGap` and `TestAFeedThatIsFarBehindWaitsForARelayThatControlHears`.
 `TestAFeedThatIsFarBehindWaitsForASilentStandby` in the mixer.
+
+**Role.** Mixer.

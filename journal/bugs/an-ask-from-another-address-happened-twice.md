@@ -12,3 +12,5 @@ An independent test then had an ask happen twice across that moment, so the old 
 **Cost.** Eight more keys are read for an anonymous ask. That was not timed.
 
 **Test.** `TestAnAskThatIsRepeatedFromAnotherAddressHappensOnce`.
+
+**Role.** Control.

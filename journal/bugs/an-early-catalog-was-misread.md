@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestTheCatalogOfTheFirstBuildOfFormat6IsRead`.
+
+**Role.** Store.

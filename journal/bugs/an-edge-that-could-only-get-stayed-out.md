@@ -11,3 +11,5 @@
 **Cost.** Such an edge needs S3 and a control node at each start.
 
 **Test.** e2e `TestAnEdgeThatMayOnlyGetJoinsThroughAnotherHostButNotOnAReplica`.
+
+**Role.** Edge.

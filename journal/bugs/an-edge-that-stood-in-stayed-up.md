@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestADrainingEdgeThatBecomesTheLastKeepsItsEncoderAndServesViewers` in e2e, and `TestOfTwoEdgesThatStandInOnlyOneGivesWay` in internal/edge.
+
+**Role.** Edge.

@@ -20,3 +20,5 @@ Each new run also reset the edge's restreams, which lost a second. A sender now 
 **Cost.** An upgrade waits for the shows on each edge, or for their encoders to be reconnected. On SIGTERM that lasts up to `--drain-timeout`, at a last edge too. An edge that stood in [at first stayed listed as up](an-edge-that-stood-in-stayed-up.md).
 
 **Test.** `TestAnEdgesDrainWaitsForItsEncoderAndTheLastEdgesIsRefused` and `TestADrainingEdgeThatBecomesTheLastKeepsItsEncoderAndServesViewers` in e2e. `TestASignalDrainsOnlyTheRunThatGotIt` in internal/node, and `TestAnEdgeThatRegistersAgainKeepsItsConnections` in internal/rtmp/restream.
+
+**Role.** Edge.

@@ -13,3 +13,5 @@
 **Cost.** A control node keeps two reports for each edge. Viewers who leave at an edge's restart are counted for up to 7 s more.
 
 **Test.** `TestAnEdgesRestartOrDeathDoesNotChangeTheCount` in internal/wire/audience.
+
+**Role.** Edge.

@@ -28,3 +28,5 @@ Comparing the folder with the mark itself was the first plan, and does not work:
 A copy from within an outage of the ledger stays [a limit](../../docs/limits.md#a-relays-folder-from-within-an-outage-of-the-ledger-can-have-a-feed-skip-the-rest-of-it).
 
 **Tests.** `TestAnOldCopyOfARelaysFolderCountsAsANewFolder`, and `TestARelayKnowsAnOldCopyOfItsFolder` on real processes. The mixer's test that is expected to fail gives the mixer the record of a sound folder, so it now stands for that limit alone.
+
+**Role.** Ledger.

@@ -13,3 +13,5 @@ down, a ledger that none has joined answers 503 to all that concerns rooms, and 
 **Cost.** A cell on disks opens no room until a store has joined.
 
 **Test.** `TestAnEmptyLedgerAnswersNothingBeforeARecovery` in `e2e`.
+
+**Role.** Ledger.

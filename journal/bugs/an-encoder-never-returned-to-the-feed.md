@@ -14,3 +14,5 @@ A standing queue looks the same, so the edge's sender reports run ahead by as mu
 **Cost.** After a pause that [no ping confirms](a-pause-delayed-every-later-unmute.md), each later unmute takes as much longer, by up to 30 s in all, and that speech is not saved. A queue that stands for 2 s and then drains at once has its backlog placed over what came just before.
 
 **Test.** `TestAnEncoderIsOnTimeAgainAndNeverSeemsYoungerThanItIs` in internal/rtc/speaker, and `TestAJumpOfTheTimestampsIsNotHaste` in internal/rtmp/ingest.
+
+**Role.** Relay.

@@ -12,3 +12,5 @@ A tester of this fix freed the seat with two such encoders, so the earlier sessi
 **Cost.** A route on the mesh, and a read of the ledger for each `DELETE`. Such a session's `DELETE` is `unavailable` while a relay does not answer; the seat then times out.
 
 **Test.** `TestTheEndOfASessionThatNeverConnectedLeavesTheSeatToTheClientOnAir` and `TestTheEndsOfTwoSessionsThatNeverConnectedFreeNoSeat` in internal/control, and `TestClientsThatNeverConnectLeaveTheSeatAsItWas` in e2e.
+
+**Role.** Control.

@@ -49,3 +49,5 @@ The timeline also makes up the pacer's first delay at once, and counts it as a q
 **Cost.** Such an encoder is one burst later in the feed and after an unmute, and loses up to half a second at a kick or the room's end. Every encoder frees its seat, or hears of its kick, 100 ms later.
 
 **Test.** `TestAnRTMPEncoderOfOneFrameASecondIsInTheFeed` in e2e, and `TestBurstsArePlayedOutAtAnEvenPace` and those after it in internal/rtmp/ingest. `TestAPacersDelayIsMadeUpAtOnceAndCountsAsAQueue` in internal/rtc/speaker.
+
+**Role.** Edge.

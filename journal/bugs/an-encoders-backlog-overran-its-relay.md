@@ -13,3 +13,5 @@ At 5.7 Mbit/s the relay still dropped video: the whole track had 410 and 344 of 
 **Cost.** A backlog of 10 s at 6 Mbit/s takes 0.7 s to pass, by calculation.
 
 **Test.** `TestAnEncodersBacklogIsSpreadOverTurns` in internal/rtc/speaker.
+
+**Role.** Relay.

@@ -15,3 +15,5 @@ So a queue that never drains is a limit.
 **Cost.** Up to 10 MiB for 30 s after each mute of an encoder that is behind.
 
 **Test.** `TestWhatAnEncodersStandingQueueHoldsAsItGoesOffAirIsSavedOnceThatDrains` and `TestAnEncodersVideoFromBeforeAPauseIsKeptThoughThePauseIsOver`.
+
+**Role.** Relay.

@@ -17,3 +17,5 @@ Such audio is stamped after its arrival, so an exit would have cut its last seco
 A sender whose reports are dated by the sending shows no lag, and gains nothing.
 
 **Test.** `TestAnEncodersTracksArePutInStepByItsReports` and `TestAnEncodersWrongReportsDelayNothing` in internal/rtc/capture, and `TestAnEncoderWithLookaheadIsSeenWhenItIsHeard` on a cell.
+
+**Role.** Relay.

@@ -13,3 +13,5 @@
 **Cost.** A `muxed` sender needs sender reports to get on air after an unmute. No format changes, and the earlier build's edges send those reports too.
 
 **Test.** `TestAnEncodersMutedBacklogStaysOffAirAtANewRelay` in internal/relay.
+
+**Role.** Relay.

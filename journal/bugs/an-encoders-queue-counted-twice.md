@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAQueueThatAnEncoderShowsInTwoWaysCountsOnce`.
+
+**Role.** Relay.

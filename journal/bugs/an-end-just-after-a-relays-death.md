@@ -18,3 +18,5 @@ To prove the order by the successor's registration would have needed a new field
 The old case is `TestWhatIsSaidOutlivesTheRelayThoughTheRoomEndsAtOnce`, which was allowed to fail by up to a second. It now demands that the feed lack at most that second, and the feed and the track together at most 500 ms. `TestARevocationJustAfterARelaysRestartKeepsAllThatItsLastProcessTook` shows the cutoff.
 An independent reading found the two as strict about what is promised.
 It noted that `TestTheLastSecondOutlivesTheOnlyMixerAndRelay` shares the new wait. That one has no backlog, and already waited for four new segments.
+
+**Role.** Control.

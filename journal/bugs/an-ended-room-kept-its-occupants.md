@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** web/test/room.js.
+
+**Role.** Clients.

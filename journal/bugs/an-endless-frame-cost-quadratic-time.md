@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAFrameThatNeverEndsCostsLinearTime` in the mixer.
+
+**Role.** Mixer.

@@ -8,3 +8,5 @@ No media was lost, since only a room whose every block is saved or handed in is 
 **Fix.** An erased block begins with a marker. To take zeros for an erasure would hide a write that the disk has lost. Blocks that an earlier build erased are still reported.
 
 **Test.** `TestARestartTellsAnErasedBlockFromOneThatTheDiskHasZeroed`.
+
+**Role.** Relay.

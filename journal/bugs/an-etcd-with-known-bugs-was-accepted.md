@@ -13,3 +13,5 @@ refuses the ledger, says why, and goes on by itself after the upgrade. There is 
 **Cost.** None at run time. The first build of that etcd took 7 s.
 
 **Test.** `TestAnEtcdWithKnownBugsIsRefusedUntilItIsUpgraded` and `TestWhichEtcdsAreSound` in `internal/ledger`.
+
+**Role.** Ledger.

@@ -31,3 +31,5 @@ and `TestAKickThatOvertakesABacklogRefusesOnlyThePartsAfterItsPosition` in the p
 and otherwise the guest's presence up to the position and absence after it. The simulation demanded that a speaker be on air when their part is composed. For a part that is composed later it
 now demands that they were on air, in true time, 300 ms after the part's end. Its planted bug "slow transactions are sent again" had been found only through this defect,
 so it has a new check: the ledger's queue must be short at the end of an overload.
+
+**Role.** Control.

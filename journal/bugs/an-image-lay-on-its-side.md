@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestEveryFormatIsTurnedAsItsEXIFSays` in internal/media/layout/art.
+
+**Role.** Mixer.

@@ -13,3 +13,5 @@ event said so.
 **Cost.** The seats grow by up to 5 bytes for each invitation. A show with over 1,000 guests must kick some.
 
 **Test.** `TestAnInvitationStandsUntilAKick` in e2e, and `TestInvitationsAreBoundedAndNoneLapses`.
+
+**Role.** Control.

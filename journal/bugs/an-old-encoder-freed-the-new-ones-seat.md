@@ -18,3 +18,5 @@ seat times out. `TestWHIPTakesASeatOnlyWithASession` expects the new `Location`.
 
 **Test.** `TestTheEndOfAnOldSessionLeavesTheSeatToTheNewOne`, `TestAnOfferThatMeetsTheEndOfTheOldSessionIsTaken` and
 `TestASessionCanStillLeaveAfterTheRelayHasRefusedLaterOffers`.
+
+**Role.** Control.

@@ -12,3 +12,5 @@ Leaving such edges out of the key's URLs fails if they share a URL with new ones
 **Cost.** During an upgrade, a host gets no key for a guest. The operator does.
 
 **Test.** `TestBesideAnEdgeOfFormat7OnlyAHostsStreamKeyForAGuestWaits`. It replaces an expected failure that read a key as 0.6.0 does.
+
+**Role.** Control.

@@ -12,3 +12,5 @@ At first only the last 64 events were consulted, so an operator's older restream
 **Cost.** One more read for each hand-over. If the host has a restream, also one for each 1,000 answers that the host and the operator have had.
 
 **Test.** `TestOfTheRestreamsFromAnOlderBuildOnlyTheHostsEndWithAHandOver` in control.
+
+**Role.** Control.

@@ -12,3 +12,5 @@ The retirement now leaves the opening's terms under the room's key for refusals,
 **Cost.** One more key for each ended room, for 30 s.
 
 **Test.** `TestAnEndedRoomsKeyIsSpentThoughNobodyRetiresIt`, whose show now lasts two minutes, and `TestAnOpeningsAnswerLastsForAMinuteAfterTheEnd`.
+
+**Role.** Control.

@@ -9,3 +9,5 @@
 **Fix.** Only a draft that was cut borrows.
 
 **Test.** `TestAnOrderForARealRoomThatIsNoLongerDueCutsNothing`.
+
+**Role.** Mixer.

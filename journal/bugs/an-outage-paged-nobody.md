@@ -13,3 +13,5 @@ A second independent test found two more silent outages. Disposable edges are fo
 **Cost.** Two gauges and a counter. The page for a cell with no node at all stops after a day.
 
 **Test.** `TestEveryOutageThatStopsTheFeedsPagesForItsOwnCell`.
+
+**Role.** Operation.

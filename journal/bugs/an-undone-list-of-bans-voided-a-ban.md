@@ -29,3 +29,5 @@ It reads the room, waits for the witnesses, and saves if the timeline is still t
 **Cost.** Each control node makes a read, a round of the witnesses and a small write for each unban in a private room and each hand-over. No format changes, and what older mixers have saved is read as before.
 
 **Test.** `TestTwoChangesThatARollbackUndidVoidNoLaterBan` and `TestAHostThatAMixerSavedOutranksNoHandOverAfterARollback` in room, and `TestAnotherNodesUnbanAndHandOverAreSavedOnceNoRollbackCanUndoThem` in control.
+
+**Role.** Control.

@@ -8,3 +8,5 @@
 at the first callback after the video track was added to the stream.
 
 **Fix.** The probe ignores a canvas on which nothing has ever been drawn. A black or garbled frame, also the first, still counts.
+
+**Role.** Clients.

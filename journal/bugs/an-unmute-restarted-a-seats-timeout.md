@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestNoChangeButAJoinRestartsASeatsTimeout` in presence, and `TestARepeatedUnmuteInterruptsNobodyBackstage` in room.
+
+**Role.** Control.

@@ -8,7 +8,7 @@ With the mixers cut off from control, an unmuted guest was missing until the cut
 
 **Cause.** A change was acknowledged once it was in the ledger, and relays and mixers learned of seats only from there.
 
-**Fix.** Control also sends the seats to the room's relays and mixer, whose mirrors take them ahead of the ledger, and [answers only when they have them](../../docs/control.md#changes-in-force). Each heartbeat has its
+**Fix.** Control also sends the seats to the room's relays and mixer, whose mirrors take them ahead of the ledger, and [answers only when they have them](../../docs/design/control.md#changes-in-force). Each heartbeat has its
 node's revision, so either way to a node is enough. A node that neither way reaches must first lose the room, or be dead. Each relay passes every change on to the mixer by itself, so one that gets a room's media also gets its seats. A relay takes the offer of a speaker whose seat came that way.
 
 At first only the primary told the mixer of an exit, so a mute as it died was acknowledged and never arrived, which took 10 s of the host. And changes that named no seat were not sent:
@@ -32,3 +32,5 @@ In an outage of the ledger every room now fills its relays' archive, so the room
 
 **Tests that changed.** `TestChromiumPlaysNobodyUnderAnothersName` and its twin for Firefox need a kicked speaker's packets to go on coming. So control is now cut off from the relays too, and they demand that the kick and the join are not acknowledged.
 Their earlier case is `TestRelaysThatHaveAllLostTheLedgerForwardNoKickedSpeaker`.
+
+**Role.** Control.

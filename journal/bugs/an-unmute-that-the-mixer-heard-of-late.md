@@ -13,3 +13,5 @@ It waits for as long as it lacks the ledger, and then for 4 s, since a forced qu
 **Cost.** A mixer that gets a room's packets, and its seats from neither the ledger nor a relay, leaves that time to the relays' archives, where it mixed it without that speaker.
 
 **Test.** `TestAnUnmuteThatTheMixerHearsOfLateIsRecorded` and `TestAFeedWaitsOnlySoLongForSeatsThatTheLedgerLacks` in internal/mixer.
+
+**Role.** Mixer.

@@ -22,3 +22,5 @@ That the list is rewritten when a stand-in restarts is no bug. It takes two smal
 **Cost.** A cold start of a cell that has a peer needs most of its stand-ins, as that of a cell with rooms does.
 
 **Test.** `TestACellThatHasHadNoRoomIsDrainedWithoutItsStores` in `e2e`, `TestACellThatHasHadNoRoomGetsStandIns` in `internal/ledger`, and `TestSilentStandInsHoldUpNoFirstChange` in `internal/node`.
+
+**Role.** Ledger.

@@ -17,3 +17,5 @@
 **Cost.** A WHIP encoder that takes over a seat whose video is off may send its first keyframe before `camera_on`, and is then shown from its second.
 
 **Test.** `TestAnOfferTurnsDevicesOnOnlyAfterItsHandshake`. `TestAClientThatWasReplacedCannotChangeTheSeat` and `TestWHIPTakesASeatOnlyWithASession` demanded the switch before any handshake, and now demand it after one. RTMP's order has no test of its own.
+
+**Role.** Control.

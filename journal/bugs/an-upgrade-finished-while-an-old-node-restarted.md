@@ -21,3 +21,5 @@ So it did when the ledger was recovered while the old edge was paused. `kiteline
 
 An independent test of the fix cut a control node off for 187 s. It returned during a 12 s restart of the old edge, and finished the upgrade, as the cut had counted towards the three minutes.
 A read that fails now starts them anew, which can delay the finish by as much: `TestTimeWithoutTheLedgerUsesUpNoOlderNodesThreeMinutes`.
+
+**Role.** Control.

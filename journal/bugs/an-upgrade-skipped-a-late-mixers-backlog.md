@@ -14,3 +14,5 @@
 **Cost.** After such an upgrade, a mixer that never starts holds its rooms' feeds until it is removed. The relays keep the packets meanwhile.
 
 **Test.** `TestABacklogOfFormat5IsRecordedThoughItsMixerStartsLast` in e2e now demands the whole backlog in the recording.
+
+**Role.** Mixer.

@@ -11,3 +11,5 @@
 **Cost.** Each cut can add to a track up to one group of pictures that the feed has too.
 
 **Test.** `TestLateVideoBringsItsKeyframeThoughThatTakesSeveralUploads`.
+
+**Role.** Relay.

@@ -11,3 +11,5 @@
 **Cost.** One more round trip for such a request.
 
 **Test.** `TestAnotherCellsEdgeNeverDeniesASegmentThatWasAnnounced`.
+
+**Role.** Edge.

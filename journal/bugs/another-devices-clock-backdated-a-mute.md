@@ -33,3 +33,5 @@ At first they had no use of the other relay's clock at all. An independent check
 **Still open.** Two nameless devices at one address that each connect to only one relay are just such a pair. `TestNamelessDevicesOnOneRelayEachBackdateNoMutedSpeech` is expected to fail. A nameless primary has no use of its standby's clock.
 
 **Test.** `go test ./internal/relay -run ClientWithNoName`.
+
+**Role.** Relay.

@@ -13,3 +13,5 @@
 **Not covered.** The late video of the speaker who switched so often, or of one who has left, is still withheld.
 
 **Test.** `TestAForgottenPauseCostsOtherSpeakersNoVideoAtATakeover`.
+
+**Role.** Mixer.

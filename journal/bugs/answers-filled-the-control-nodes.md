@@ -17,3 +17,5 @@ budget of changes around the end of one minute. TestAnswersAndRefusalsLeaveTheLe
 
 **Test.** `TestOneRoomCannotFillTheControlNodes` in e2e. `TestARefusalWritesAFewHundredBytesWhateverItsRoomRemembers`,
 `TestARoomsAnswersAreBoundedAndLeaveWithIt` and `TestTheAnswersOfFormat2AreStillGiven`.
+
+**Role.** Control.

@@ -16,3 +16,5 @@
 **Cost.** One comparison of sequence numbers for each packet. `BenchmarkRoom` with six speakers, run alternately on a busy machine, took 5343, 4029 and 4452 µs/s before, and 4907, 4995 and 4458 after. That is within the noise.
 
 **Test.** `TestAnswersToOurNACKsCostNoFreshMedia`.
+
+**Role.** Relay.

@@ -12,3 +12,5 @@ A speaker who moves back from the standby continues from the backlog's end, whic
 **What failed.** Three sweeps of stalls and moves in the relay's test cell left slots 257 to 388 ms ahead, and none of them showed the loss. So the test drives one slot directly.
 
 **Test.** `TestASlotSendsAllAudioSoonAfterABacklogOfAnyLength` in internal/relay.
+
+**Role.** Relay.

@@ -10,3 +10,5 @@ Whenever the newest was a P-frame, which is ahead of its turn, the others were p
 Other tracks cost one comparison more for each packet.
 
 **The test** is `TestBFramesArePlacedInTheOrderOfTheirDecoding`.
+
+**Role.** Mixer.

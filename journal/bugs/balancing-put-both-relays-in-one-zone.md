@@ -13,3 +13,5 @@ A move to or within a room's `site` is as before, since a site's relays are ofte
 **Cost.** Evening out one zone takes up to twice the moves. Moves stop a quarter short of even, so two relays of one zone can stay as far apart as 56 to 100, where it was 75 (calculated).
 
 **Test.** `TestEveningOutTheLoadLeavesNoRoomWithBothRelaysInOneZone`.
+
+**Role.** Control.

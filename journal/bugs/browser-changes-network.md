@@ -11,3 +11,5 @@
 **Cost.** Up to two offers every 1.5 s from a browser that reaches control and no relay.
 
 **Test.** `TestChromiumIsBackSoonAfterAChangeOfNetwork`, its twin for Firefox, and `TestChromiumIsBackSoonAfterALongTimeWithoutANetwork` in e2e, each with a limit of 3 s.
+
+**Role.** Clients.

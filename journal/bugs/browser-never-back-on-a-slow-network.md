@@ -11,3 +11,5 @@
 **Cost.** An offer that went out on the old network can hold up the next for its 3 s, unless the browser aborts it.
 
 **Test.** `TestABrowserIsBackAfterAChangeToANarrowNetwork`, `TestABrowserIsBackThoughItsOffersAreSlow` and `TestABrowserJoinsOverANarrowUplink` in e2e.
+
+**Role.** Clients.

@@ -11,3 +11,5 @@
 **Cost.** A request that takes over 600 ms is sent twice.
 
 **Test.** `TestABrowserJoinsPromptlyPastADeadCell` in e2e.
+
+**Role.** Clients.

@@ -13,3 +13,5 @@ its count, from the limits that admit it, and `rooms_left` is the default kind's
 | studio | the relay has answered in 2 s; signaling in 6 s | NOT CONNECTED; a note that the seats may be old |
 
 **Test.** `TestNoPageShowsAnOldStateAsThePresentOne`, `TestNobodyPutsAGuestOnAirAgainstTheirWill`.
+
+**Role.** Control.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestCapacityIsNoneWhileARoleHasNoNodeUp`.
+
+**Role.** Control.

@@ -13,3 +13,5 @@ lost its mark at once, and its backlog went before all other rooms' parts, and m
 
 **Test.** `TestAPartThatWasUnderWayAtARefusalDoesNotEndTheCatchingUp` in `internal/mixer`. Before the fix, 3 of 11,000 seeds degraded a healthy node, each just after such a refusal. After it, those three did not, nor did any of about 5,000 new ones.
 A relay that replays to several successors was once blamed too. It showed in none of these seeds.
+
+**Role.** Mixer.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAClickIsNotTakenForANote` in e2e.
+
+**Role.** Tests.

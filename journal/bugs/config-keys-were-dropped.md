@@ -11,3 +11,5 @@
 **Cost.** A file with such a key now stops the node.
 
 **Test.** e2e `TestAKeyOfTheConfigFileThatIsNoFlagIsRefused`, and the added edge of `TestUpStartsWithFullStoresAndWithoutANodeThatWasAddedByHand`.
+
+**Role.** Operation.

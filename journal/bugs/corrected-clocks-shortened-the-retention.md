@@ -39,3 +39,5 @@ The earliest date among those that the root lacks is added as an interval of no 
 **Cost.** One small pack an hour. Format: a new kind of entry, which 0.7.0 passes over. What is left of the lateness is a limit.
 
 **Test.** `TestARecoveryKeepsTheCountOfTheRetentionAndShortensNone` in recovery, and `TestTheUptimeIsSavedInAPackEachHour` in store.
+
+**Role.** Store.

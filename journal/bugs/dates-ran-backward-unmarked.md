@@ -11,3 +11,5 @@
 **Cost.** None for a feed whose clock was never set back. We have not tried such a playlist in a player.
 
 **Test.** `TestDatesRunBackwardOnlyAtADiscontinuity` in the edge.
+
+**Role.** Edge.

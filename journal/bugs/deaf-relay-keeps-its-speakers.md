@@ -11,3 +11,5 @@
 **Cost.** A speaker whose own uplink is out for over 1.5 s stops hearing the others until it is back.
 
 **Test.** `TestSpeakersLeaveARelayThatCannotHearThem` in e2e.
+
+**Role.** Relay.

@@ -11,3 +11,5 @@
 **Cost.** An upgrade takes longer.
 
 **Test.** `TestTheListOfNodesShowsRoomsWithoutAStandby` in e2e; `TestAllSpeakersOfALargeFailoverWithNoStandbyAreBackInThreeSeconds` is expected to fail.
+
+**Role.** Control.

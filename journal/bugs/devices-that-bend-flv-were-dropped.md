@@ -20,3 +20,5 @@ An encoder that cuts slices by size waits for its next picture, or for 200 ms wh
 **Cost.** An encoder whose camera has failed shows its last picture, and not its avatar. So does a Go speaker that receives nothing, unless it says `video_off`.
 
 **Tests.** pictures_test.go in internal/rtmp/ingest, `TestAVoiceInAnyChannelOfAACIsHeard`, `TestAPublisherThatWaitsForAcknowledgementsGetsThem` and `TestAnEncodersStillPictureStaysForAsLongAsItsSoundDoes`.
+
+**Role.** Edge.

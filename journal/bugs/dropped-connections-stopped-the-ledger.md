@@ -13,3 +13,5 @@ Resetting the streams at the writer would not have been enough: the reset is dro
 **Cost.** Two more of etcd's private fields to check at an upgrade of etcd. A member that is paused for over 1.2 s costs its peers a handshake each.
 
 **Test.** `TestTheLedgerOutlivesConnectionsThatAreSilentlyDropped`, which allows the feed a hold of 3 s.
+
+**Role.** Ledger.

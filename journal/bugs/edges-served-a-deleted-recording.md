@@ -19,3 +19,5 @@ The lease assumes that monotonic clocks run at the same rate, within 3%. One tha
 **Test.** `TestARecordingIsNotServedOnceItsDeletionIsAcknowledged` and `TestAClockThatIsSetBackLengthensNoLease` in the edge, and `TestADeletionAndItsRepeatOutlastTheEdgesLeases` in control. Every deletion in e2e is followed at once by a request for a segment.
 
 **Tests that changed.** The first of those took the write to the ledger for the acknowledgement. It now waits as control does, and asks another cell's edge too.
+
+**Role.** Edge.

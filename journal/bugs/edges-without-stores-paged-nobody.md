@@ -11,3 +11,5 @@
 **Cost.** An outage of the ledger or of all stores pages twice. Edges of 0.6.0 lack the metric, so the rule does not count them.
 
 **Test.** `go run ./scripts/e2e -run 'EveryOutage|EveryMetric'`.
+
+**Role.** Operation.

@@ -11,3 +11,5 @@
 **Cost.** A query for `role="relay"` no longer counts far relays.
 
 **Test.** `TestAFarRelaysRoomsAreExposedOnceTheyCouldHaveAStandby` and `TestTheMetricsCountFarRelaysApart` in control.
+
+**Role.** Control.

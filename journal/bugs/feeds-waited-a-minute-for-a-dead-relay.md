@@ -20,3 +20,5 @@ The two tests above have a minute at stake, and pass unchanged. A feed still wai
 **Cost.** Up to 30 s that only the dead relay has are then missing from the mix, even if it is back within the minute. It hands them in to the speakers' tracks.
 
 **Test.** `TestAFeedThatIsFarBehindGoesOnWithTheStandbyOfADeadRelay`.
+
+**Role.** Mixer.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestTheMultivariantPlaylistEndsWithItsStart` in internal/edge.
+
+**Role.** Edge.

@@ -11,3 +11,5 @@
 **Cost.** After an unmute, video follows audio by up to 0.5 s in both browsers, where one of them mostly had both at once. Firefox may still open with an old frame, from before the client heard of the mute.
 
 **Test.** `TestAMutedSpeakersSenderIsGivenNoVideo` in e2e.
+
+**Role.** Relay.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestFirefoxShowsVideoAfterAConnectionHasFailed` in e2e.
+
+**Role.** Clients.

@@ -11,3 +11,5 @@
 **Cost.** A slot's first picture is 30 ms later.
 
 **Test.** `TestASlotsFirstGOPSurvivesReordering` in e2e.
+
+**Role.** Relay.

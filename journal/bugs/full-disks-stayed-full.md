@@ -15,3 +15,5 @@ The same tester suspected that late media, which brings an old head back from th
 **Cost.** While inodes are lacking, each deletion rewrites the shared file, and an older build does not read it, so free inodes before going back to one. Each listing of a pack range takes one more `stat`, and a pack of over 512 KB has its table parsed twice. Neither was measured.
 
 **Test.** e2e `TestADiskWithNoInodeTakesAnyNumberOfTombstones` and `TestAFullDiskTakesALargeCatalogAndStillHasSpaceForTombstones`. In internal/store, `TestAShowExpiresThoughItsFeedCannotClose`, `TestARecordingExpiresThoughNoHeadCanMoveToTheCatalog` and `TestLateMediaOfAnOldRoomHoldsUpNoOtherRecording`.
+
+**Role.** Store.

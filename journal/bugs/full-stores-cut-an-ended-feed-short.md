@@ -12,3 +12,5 @@
 
 **Test.** `TestAnOperatorEmptiesFullStores` in e2e demanded that the feed end without its parts. It now demands that the recording has them.
 `TestAnEndedRoomsFeedWaitsForSpaceInTheStores` takes the place of `TestOnlyFullStoresCutAnEndedRoomsFeedShort`, for the same reason.
+
+**Role.** Control.

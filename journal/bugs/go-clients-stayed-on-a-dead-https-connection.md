@@ -13,3 +13,5 @@
 **Cost.** A ping every 5 s on an idle connection, and a handshake for each download. A program that passes its own client, or wraps the default transport, must set pings itself.
 
 **Test.** `TestDefaultClientsAreBackWithin30sOfAChangeOfAddress` and `TestADownloadOutlastsASilenceOf29sAndItsConnectionIsNotUsedAgain` in player.
+
+**Role.** Clients.

@@ -13,3 +13,5 @@ Timestamps alone would not do: each relay sets a slot's by its own estimate of c
 **Cost.** A hash of each frame. If the new relay begins with an older keyframe of another simulcast layer, the picture waits for the keyframe that the listener then asks for.
 
 **Test.** `TestAListenerGetsNothingTwiceAcrossAMove`.
+
+**Role.** Clients.

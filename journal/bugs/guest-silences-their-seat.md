@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAKickedGuestCannotSilenceTheNextInTheirSeat` in e2e; `TestAFloodOfFramesLeavesNothingInTheSlotsTimestamps` in internal/relay.
+
+**Role.** Relay.

@@ -11,3 +11,5 @@
 **Cost.** Those guests are now refused.
 
 **Test.** `TestGuestsDoNotOverbookTheMixersThatHaveTheRealEngine`.
+
+**Role.** Control.

@@ -11,3 +11,5 @@
 **Cost.** A replay may end with an entry of half a second.
 
 **Test.** `TestAFeedThatEndedInsideASegmentKeepsItsLastPart`, and e2e `TestAnAnnouncedPartIsInTheRecordingWhenTheStoresAreFull`.
+
+**Role.** Edge.

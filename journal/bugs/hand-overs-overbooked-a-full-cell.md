@@ -15,3 +15,5 @@
 **A gap in that fix,** found by reading it. A room that had once been large could be refilled to that size, though the capacity had gone to others. A hand-over back to the first host was exempt too.
 The seats now note that a host got the role with no seat, from one who kept theirs, until any seat is freed. Such a host is admitted as a guest is, and any other is exempt.
 That is one optional field, and a node that drops it errs toward seating the host. `TestHandOversRefillNoSeatsThatARoomHasGivenUp` shows it.
+
+**Role.** Control.

@@ -14,3 +14,5 @@
 
 **After a recovery.** An independent test of the operator's tools found the same in the loop that tells of a recovery's ends: it waited for each hundred rooms, so 16 hanging posts made others 45 s late.
 That loop now starts each room by itself, and shares the other's backoff, which also obeys a 410. `TestAHangingPostDelaysNoOtherRoomsEndAfterARecovery` shows it.
+
+**Role.** Control.

@@ -23,3 +23,5 @@ first node of a stopped cell unready.
 **Cost.** One lookup every 2 s for each name that a process has connections to, and none for IP addresses. Not measured.
 
 **Test.** `TestACellFollowsAllItsNodesToNewAddresses` and `TestAControlNodeIsNotReadyWhileItMissesTheHeartbeatsOfRunningNodes` in `e2e`, and that of `internal/sys/dial`.
+
+**Role.** Control.

@@ -11,3 +11,5 @@
 **Not covered.** A client that leaves a relay and returns within one stall, with no report in between, shows no silence. Ours return only to a relay that they have heard again, and so does the test's. Without that rule, one seed of 200 leaked in this way.
 
 **Test.** `go test ./internal/relay -run NoOrderOfStalls`, which has 40 seeds. 400 passed once.
+
+**Role.** Relay.

@@ -31,3 +31,5 @@ A limit that tightens while the mixer is full, or a lower priority for a dear ro
 
 **Test.** `TestAFloodOfAudioIsNotPassedOn`, `TestAHostileRoomCostsAboutWhatAdmissionCounts` and `TestACostlyRoomLosesItsVideoFirst` in internal/relay, `TestOnlyACostlyRoomHasAnExcess` in internal/mixer, and `TestWhatLimitsAdmission`.
 `TestAHostileRoomCostsAboutItsPrice` in internal/relay and `TestACameraIsHeldToAboutItsPrice` in internal/media/real were expected to fail until then.
+
+**Role.** Relay.

@@ -15,3 +15,5 @@ A `mute` with a spare `stopped` succeeds, because nobody may stay on air for a s
 **Cost.** A body with a `\u` escape is scanned once more.
 
 **Test.** One row of `TestBadInputIsRefusedClearlyAndHarmsNothing` in control, and one case in `web/test/service.js`.
+
+**Role.** Control.

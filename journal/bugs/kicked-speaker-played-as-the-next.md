@@ -11,3 +11,5 @@
 **Cost.** 4 bytes a packet. A browser's slot starts up to one look at the sources (about 50 ms) later, after a join or a move. The bytes reshuffled a test of a listener without transport-cc, which showed that it had passed by its seed: 6 seeds of 14 failed before, since the queue dropped the reports that would have shown it. Many NACKs now make the relay send more reports, and 2 of 14 fail.
 
 **Test.** `TestARelayWithoutTheLedgerLosesItsRooms`, `TestChromiumPlaysNobodyUnderAnothersName` and `TestFirefoxPlaysNobodyUnderAnothersName` in e2e; `TestEveryPacketOfASlotNamesItsSpeaker` in internal/relay.
+
+**Role.** Clients.

@@ -15,3 +15,5 @@ That first bucket served whoever came first. An independent test had four hosts 
 **Cost.** On small disks, large changes beyond an even share wait while others use up the rest. A change that is not of a seat is encoded once more.
 
 **Test.** `TestHostsWhoRewriteTheLargestMetadataDoNotFillTheSmallestControlDisks` in e2e, and `TestGreedyHostsLeaveOthersTheirShareOfLargeChanges` in internal/control.
+
+**Role.** Control.

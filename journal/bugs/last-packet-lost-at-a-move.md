@@ -42,3 +42,5 @@ The same error made the gap one or two packets too short. Both now go by the pac
 **Cost.** After a move that ends an outage of up to a second, listeners NACK its packets, often in vain. Not measured with browsers.
 
 **Test.** `TestABurstThatIsLostJustBeforeAMoveIsRepaired` and `TestAMoveOnAShortPathLosesNoSpeech`.
+
+**Role.** Relay.

@@ -43,3 +43,5 @@ The two objections above were met so. A listener who was there before the speake
 **Cost.** A new listener gets backstage's video `encoding_ms` later. For 30 s after that, a backstage track that changes relay is held for its first 200 ms, as after an unmute. The first version refused those packets to the listener, keyframe and all, and so broke the lab's `speaker_delay`. While a cell is upgraded, packets from an older relay are judged by their estimate.
 
 **Test.** That one, and `TestASpeakersFirstBacklogGivesANewListenerNothingOfBackstagesPast`.
+
+**Role.** Relay.

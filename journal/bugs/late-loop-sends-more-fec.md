@@ -11,3 +11,5 @@
 **Cost.** Its listeners depend on retransmissions meanwhile.
 
 **Test.** `TestALateLoopSendsNoMoreFEC` in internal/relay.
+
+**Role.** Relay.

@@ -11,3 +11,5 @@ brings its room's head back to the ledger. The room then looked like one that ha
 **Fix.** A head without the room's answers counts as a head in the catalog.
 
 **Test.** `TestLateMediaDoesNotSettleAChangeWhoseAnswerARecoveryLost`.
+
+**Role.** Control.

@@ -9,3 +9,5 @@
 **Cost.** A counter for each stream and subscriber.
 
 **Test.** `go test ./internal/relay -run OldRelayLate`.
+
+**Role.** Relay.

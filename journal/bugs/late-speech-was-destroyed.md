@@ -7,3 +7,5 @@
 **Fix.** [It is saved in the speaker's track](../saved-tracks.md). In the same run, 0.02 s was in neither the feed nor the track. The feed itself still lacks it, as a late speaker must not delay the mix.
 
 **Test.** `TestSpeechThatANarrowedUplinkDelaysIsInTheFeedOrTheSpeakersTrack` in e2e has FFmpeg decode both, and compares them 20 ms at a time.
+
+**Role.** Relay.

@@ -14,3 +14,5 @@ The program config opens each ADTS frame. Broken framing shows as a problem. A p
 **Cost.** About 350 lines of parsers. A peer may use 1,024 chunk streams. AAC other than LC and HE, or with frames of 960 samples, is refused as `unsupported`.
 
 **Test.** `TestAnyLegalFramingIsRead` and `TestACommandMayHaveAnyTypeOfValue` in internal/rtmp, `TestEveryUnitOfLegalH264IsCarried` and `TestAPanicInAReaderEndsOnlyItsSession` in internal/rtmp/ingest, `TestAPanicInTheLaneEndsOnlyItsConnection` in internal/edge, and `TestAnRTMPEncodersAACMayHaveAProgramConfig` in e2e.
+
+**Role.** Edge.

@@ -16,3 +16,5 @@ believes.
 
 **Test.** `TestAListShowsNoRoomWhoseEndWasAcknowledged` and `TestNoListShowsAnEndedRoomAsLiveAfterAnElection` in e2e, and
 `TestANodeWhoseMirrorIsBehindAnswersNoReadFromIt`.
+
+**Role.** Control.

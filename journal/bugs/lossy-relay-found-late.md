@@ -11,3 +11,5 @@
 **Cost.** 15 more datagrams a second from each relay to each control node.
 
 **Test.** `TestARelayWhoseLinkOnlyLosesPacketsIsFoundInTime` in internal/control/health.
+
+**Role.** Control.

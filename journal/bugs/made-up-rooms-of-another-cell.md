@@ -11,3 +11,5 @@
 **Cost.** In such a flood, the first viewer of a room at that edge may still be told to try another. Up to half as many requests again may wait.
 
 **Test.** `TestMadeUpRequestsForAnotherCellDelayNoLiveViewer`, which shrinks the bounds in place of using 4.5 GB.
+
+**Role.** Edge.

@@ -27,3 +27,5 @@ The bucket was then halved. With it alone, four runs took about 3,000 bans in 25
 Each such room may still write three times a second at each node, so dozens of them at full rate need more than the smallest disk.
 
 **Test.** `TestRoomsWithAThousandBansDoNotFillTheSmallestControlDisks` in e2e, and `TestAShortDiskGetsBackTheSpaceOfABurstAndLosesNothing` in ledger/member.
+
+**Role.** Ledger.

@@ -11,3 +11,5 @@
 **Cost.** A store that falls silent between the two requests holds a start up for 30 s. The reading still grows with the number of shelves.
 
 **Test.** `TestAColdStartNeitherFetchesNorHurriesTheListOfAllRanges` in `internal/recording/recovery`.
+
+**Role.** Store.

@@ -27,3 +27,5 @@ A key is thus added for each reboot, new folder or cold start that a node meets,
 
 **Test.** `TestRestartsOfANodeLeaveFewKeys` and `TestAnOldFolderRenewsNoMarkInARestoredLedger` in `internal/ledger`, and `TestOnlyAProcessInTheSameFolderIsASuccessor` in `internal/node`.
 `TestRebootsOfANodeLeaveFewKeys` is expected to fail.
+
+**Role.** Ledger.

@@ -11,3 +11,5 @@
 **Cost.** A drain waits for an encoder, however long; the relay logs why. Rooms with encoders are not rebalanced. A heartbeat grows by 700 bytes while the filter is not empty.
 
 **Test.** `TestAnEncoderOutlivesRebalancing` and `TestAnEncoderOutlivesADrain` in e2e; `TestNoMoveThatCanWaitTakesARoomFromARelayThatASpeakerDependsOn` in placement; `TestARelaySaysWhichSpeakersHaveNoOtherRelay` in internal/relay.
+
+**Role.** Relay.

@@ -11,3 +11,5 @@
 **Cost.** A muted client that sends no RTP and has lost its signaling can lose its relay to a planned move. It is not on air, and connects again once signaling is back.
 
 **Test.** `TestADrainEndsBesideMutedSpeakers` in e2e; `TestARelaySaysWhichSpeakersHaveNoOtherRelay` in internal/relay.
+
+**Role.** Relay.

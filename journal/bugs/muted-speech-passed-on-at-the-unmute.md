@@ -14,3 +14,5 @@
 
 `TestREDCarriesNoAudioFromAMuteIntoTheUnmute` fails at 135 of 600 other seeds, and that is no leak: none let a muted packet through. All miss only its floor, that the listener gets a quarter of the packets.
 Half of them are muted, and this rule takes an RTT off each spell of 20 to 400 ms, so a quarter is about the mean.
+
+**Role.** Relay.

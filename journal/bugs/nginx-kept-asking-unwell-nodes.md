@@ -23,3 +23,5 @@ The API's proxy waits 10 s, except for images and tracks.
 
 **Test.** `TestAnEdgeThatHangsAfterTheOthersRestartDoesNotStopTheFeedBehindNginx`, `TestAnEdgeThatIsCutOffDoesNotSlowTheFeedBehindNginx` and `TestAHungControlNodeDoesNotHoldARequestBehindNginx` in e2e.
 Before the fix, the first fell 12 s behind, and in the second 30 of 40 requests went to the edge that was cut off.
+
+**Role.** Edge.

@@ -14,3 +14,5 @@ in the lost ledger.
 **Cost.** After a recovery a receiver may hear of an end for the second time, for each room of the last hour.
 
 **Test.** `TestTheWebhookIsToldOfARoomThatARecoveryEnded` in e2e.
+
+**Role.** Control.

@@ -10,3 +10,5 @@
 **Cost.** Two comparisons for each packet.
 
 **Test.** `go test ./internal/relay -run NumbersRanOn`.
+
+**Role.** Relay.

@@ -15,3 +15,5 @@ one of the two, the other has the name.
 **Cost.** After an outage that was answered with 503, a feed may resume up to 0.8 s later. A bucket that takes unsigned requests now needs some credentials to be set.
 
 **Tests.** `throttle_test.go` in `internal/recording/bucket`, and `TestErasingGetsThroughABucketThatRefusesSomeRequests`. No real GCS or R2 was tried.
+
+**Role.** Store.

@@ -34,3 +34,5 @@ No offset speaks for a copy from before that time, so the other relay hands it i
 **Cost.** Nothing while no store drops anything. After a loss, the other relay hands in its whole copy up to that time, also where the mixer has had it, so the tracks repeat some of the feed. A mixer of 0.7.0 ignores the message.
 
 **Tests.** `TestWhatARelayHasDroppedIsHandedInFromTheOthersCopy`, which now demands every frame, and `TestALossIsCommittedWithTheOffsetThatPassesItAndOutlastsTheMixer`.
+
+**Role.** Relay.

@@ -13,3 +13,5 @@ If a page on the way is missing itself, it reports that, and tries again until t
 A loss that an older format's recovery had accepted is reported again. The loss of an old pack that no recording needs, such as a tombstone's, is not reported if it came before.
 
 **Test.** `TestALostPackOfAnOlderFormatIsNoticedBesideADeletion` in `internal/store`.
+
+**Role.** Store.

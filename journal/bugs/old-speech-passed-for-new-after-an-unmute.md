@@ -20,3 +20,5 @@ Behind a queue of 2 s that had stood for four minutes, a listener got 180 ms of 
 **Fix.** The mixer saves no packet from the 3 s after a return that later ones date before both the return and its own stamp. Listeners have heard it by then, and a relay that hands it in does not look back. The drill's case was not reproduced.
 
 **Test.** `TestSpeechThatLaterPacketsShowToPrecedeAnUnmuteIsNotSaved`.
+
+**Role.** Relay.

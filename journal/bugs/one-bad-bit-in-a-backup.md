@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAPackWhoseOnlyCopyIsDamagedIsCopiedAndErasedAllTheSame`.
+
+**Role.** Store.

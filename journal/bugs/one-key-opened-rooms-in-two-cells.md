@@ -9,7 +9,7 @@ its stores down; after that cell was removed; and for 40 of 200 keys after a ser
 
 **Fix.** The three oldest cells are registrars. A quorum of them must hold a key's plan before any cell is asked, and no cell of a plan is passed over. After a minute a plan becomes
 a mark in the catalog, so the ledger does not grow. A marked key opens a room only if every cell says that it has none. Each cell's record keeps the sets of registrars under which it has had
-rooms, and a quorum must meet them all, so no key is lost when cells are added. [docs/cells.md](../../docs/cells.md#one-key-one-room) has the cases.
+rooms, and a quorum must meet them all, so no key is lost when cells are added. [docs/operations/cells.md](../../docs/operations/cells.md#one-key-one-room) has the cases.
 
 **Two cells cannot both go on.** Neither can tell the other's death from a cut. If each opened a room for a new key while it could not hear the other, a key that is tried on both sides of a cut would open two.
 So for each key at most one may, and we let the first cell do so for all. Splitting the keys between them would have stopped half of them at either's loss.
@@ -22,3 +22,5 @@ Speed: three rounds between cells before an opening, where there was one; not me
 
 **Test.** `TestNoKeyOpensTwoRoomsWhateverHappensToTheCells` and the others in internal/control/federation/opening_test.go, e2e/opening_keys_test.go, and the audit's `cells-blip`.
 `TestAKeyFindsItsRoomLongAfterAndWithMoreCells` used to accept a second room for a key whose cell is down, and now demands `unavailable`.
+
+**Role.** Control.

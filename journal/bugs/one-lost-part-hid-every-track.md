@@ -23,3 +23,5 @@ The sample before the gap lasts longer, so every later sample keeps its time, an
 **Cost.** None in a cell that was never recovered. Otherwise one read of the ledger for each index, or on S3 one listing for each pack range. A file with a gap has another ETag.
 
 **Test.** `TestADownloadGoesOnPastAPartThatARecoveryGaveUp` and its two neighbours in edge.
+
+**Role.** Store.

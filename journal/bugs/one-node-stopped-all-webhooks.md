@@ -12,3 +12,5 @@ Each delivery starts at what the receiver has accepted, so two at once can repea
 **Cost.** Each other node reads `told/ROOM` up to twice in 10 s for a room that changes. A receiver that is down gets the retries of every node. While the first is cut off, events come 10 s late.
 
 **Test.** e2e `TestTheWebhookGoesOnWhenTheFirstNodeCannotReachIt`.
+
+**Role.** Control.

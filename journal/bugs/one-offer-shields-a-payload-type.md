@@ -11,3 +11,5 @@
 **Cost.** Audio of over 256 kbit/s on such a type is dropped with the video, in that last stage of an overload.
 
 **Test.** `TestOneOfferCannotShieldAPayloadTypeFromTheFilter` in internal/rtc.
+
+**Role.** Relay.

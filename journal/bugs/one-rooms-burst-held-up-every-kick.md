@@ -11,3 +11,5 @@
 **Cost.** A room with over 8 requests in one round is encoded once more for each 8.
 
 **Test.** `TestOneRoomsBurstOfLargeChangesHoldsUpNoOtherRoom` in control, and `TestATransactionThatIsFarTooLargeIsInvalid` in the ledger.
+
+**Role.** Control.

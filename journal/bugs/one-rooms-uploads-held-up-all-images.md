@@ -11,3 +11,5 @@
 **Cost.** After its first 8 s of decoding, one room gets an eighth of a node's time, and not a quarter. Several rooms together may decode for 16 s before the node's quarter binds. Two or more rooms that flood can still use that up, and another then waits for one image of each, at a quarter of the speed.
 
 **Test.** `TestAnImageWaitsForOneOfAnotherRoomsAtMost` in control.
+
+**Role.** Control.

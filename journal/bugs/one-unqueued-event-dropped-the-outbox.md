@@ -12,3 +12,5 @@ Posting the state at the gap would have been simpler, but only the present state
 **Cost.** One more key is read for each room that is due. That was not timed.
 
 **Test.** `TestEventsThatWereNotQueuedCostNoneThatWere`.
+
+**Role.** Control.

@@ -11,3 +11,5 @@
 **Cost.** A cell that starts with no two clocks within a minute of each other waits, and says why in its log. A store whose clock is behind deletes late.
 
 **Test.** `TestAWrongWallClockThatIsUpFirstDoesNotSetTheTime`, and e2e `TestOneWrongClockDoesNotMakeTheRetentionDeleteEarly` and `TestOneMachinesWrongClockDeletesNothing`.
+
+**Role.** Control.

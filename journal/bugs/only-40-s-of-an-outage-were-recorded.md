@@ -25,3 +25,5 @@ Keeping the speakers' packets on disk as well would close it, at several times t
 SIGTERM can take as long as an outage. A feed holds while the only nodes that have a spilled part are away. The seats of a room with many exits stay up to 2.4 KB larger. The spool's records changed with format 4.
 
 **Test.** `TestARecordingOutlastsAnOutageOfAnyLength` and `TestALongBacklogOutlivesItsMixerAndItsRoom` in `e2e`, `spill_test.go` in the publisher, and `TestARoomCutsOnWhileItsPartsAreSpooled` in the mixer.
+
+**Role.** Mixer.

@@ -14,3 +14,5 @@ It then held in two of [three valid runs](../runs/storms.md#the-whole-storm-agai
 **Cost.** Each round notes the fill of each relay and mixer.
 
 **Test.** `TestRoomsThatNameTheirNodesOpenSideBySideAndOverfillNone` in internal/control/admission.
+
+**Role.** Control.

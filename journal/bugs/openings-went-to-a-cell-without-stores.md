@@ -11,3 +11,5 @@
 **Cost.** None measured.
 
 **Test.** `TestRoomsOpenWhileAnotherCellsStoresAreDown`.
+
+**Role.** Control.

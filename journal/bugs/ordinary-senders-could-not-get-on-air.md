@@ -29,3 +29,5 @@ The mixer also loads FFmpeg 8 and 9 now. `pict_type` has moved there, and with t
 `TestEveryWordOfARealShow...` first had the browsers listen by Web Audio, and wanted each word that they noticed to be whole in the recording. It failed on a loaded machine.
 Firefox's Web Audio needs a mock sound card there, whose clock ran at 75 to 81% of real time, so it was rightly mixed late. And whole tracks showed that a starved browser sends some words
 at 0.6 of their energy. The listener is now a stock PeerConnection at the standby. Each packet that it got must be in the saved track byte for byte, or its share of the word in the feed.
+
+**Role.** Relay.

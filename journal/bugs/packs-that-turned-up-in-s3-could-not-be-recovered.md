@@ -11,3 +11,5 @@
 **Cost.** In a cell that was ever recovered, each store lists for at most a hundredth of the time.
 
 **Test.** `TestPacksThatTurnUpInABucketAfterARecoveryAskForAnother` in internal/store, and e2e `TestAShowThatIsCopiedToTheReplicaAfterARecoveryComesBackInAnother`.
+
+**Role.** Store.

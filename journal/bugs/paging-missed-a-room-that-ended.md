@@ -21,3 +21,5 @@ A later independent test paged across an upgrade's finish, and got every ended r
 An independent test of the core then cut a control node off for 0.8 s while an end went through it. That end was written behind the cursor, and 12 of 12 listings lacked its room.
 Each node now notes when it first saw an end. An unclosed feed whose place the cursor has passed comes at that time instead, which costs more of the repeats above.
 Fencing ends by the pages that were read would have let a listing delay an end. The test is `TestARoomWhoseEndIsWrittenAfterALaterOneIsListed`.
+
+**Role.** Control.

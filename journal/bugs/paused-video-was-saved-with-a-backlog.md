@@ -12,3 +12,5 @@ A like fault was found by reading: the other relay's clock dated a muxed sender'
 **Cost.** Such a backlog lacks the video of one `encoding_ms` after `camera_on`.
 
 **Test.** `TestVideoFromUnderAPauseIsNotSavedWithABacklogThatAMuteOvertook`.
+
+**Role.** Relay.

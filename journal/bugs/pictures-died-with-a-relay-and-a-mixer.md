@@ -7,7 +7,7 @@
 **Cause.** What the feed had not committed was on those two alone. The standby kept only the audio, since the video [had been judged too dear](../relay-and-mixer-together.md).
 
 **Fix.** The standby is sent all that the mixer is, every 200 ms: of simulcast, the layer that fills the mixer's tile and the lowest. It puts the video straight into the room's
-[archive](../../docs/relay.md#the-packet-log), with no index and no chain, so no listener can get it. It keeps it from the keyframe before the time that the mixer has called safe, and adds it to a mixer's replay.
+[archive](../../docs/design/relay.md#the-packet-log), with no index and no chain, so no listener can get it. It keeps it from the keyframe before the time that the mixer has called safe, and adds it to a mixer's replay.
 
 **Cost.** Two relays had 60 standard rooms of six at 5% loss, in two runs of each build, in turn, on four cores of a shared machine.
 
@@ -20,3 +20,5 @@ In proportion to the lab, whose work is the same, that is 8% more CPU, and 29% m
 its mixer takes in twice as much; we have not measured that in a large failover. Admission counts a relay's benchmark for 8% less, and prices the extra bytes. So `main.yaml` with 640 rooms is no longer admitted whole.
 
 **Test.** `TestPicturesOutliveARelayAndAMixerThatDieTogether` in e2e, and `TestTheStandbyKeepsTheAudioAndVideoOfADeadPrimary` in internal/relay.
+
+**Role.** Relay.

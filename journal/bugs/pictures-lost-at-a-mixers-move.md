@@ -11,3 +11,5 @@
 **Cost.** A replay is now and then one GOP longer. Not measured.
 
 **Test.** `TestAReplayHoldsAllOfANewStreamsKeyframe` in internal/relay.
+
+**Role.** Relay.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestClientsWithoutRTXGetVideoInTime` in internal/relay.
+
+**Role.** Relay.

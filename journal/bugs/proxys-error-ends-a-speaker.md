@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAProxysErrorDoesNotEndASpeaker` in e2e.
+
+**Role.** Clients.

@@ -11,3 +11,5 @@
 **Cost.** None while a feed is live. The packets of all of a speaker's streams are limited together, by their relay.
 
 **Test.** `TestAFeedThatIsBehindHasAllOfASpeakerWithManyStreams`, which lacked 7.2 s of 12 without the fix.
+
+**Role.** Mixer.

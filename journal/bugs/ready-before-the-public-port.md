@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestANodeThatIsReadyServesItsPublicPort` in e2e.
+
+**Role.** Operation.

@@ -11,3 +11,5 @@
 **Cost.** That store is not ready either while the catalog's stores, or the ledger, are only away.
 
 **Test.** `TestAStoreWithMoreSaysSoThoughTheCatalogIsOnNoStore` in `internal/store`.
+
+**Role.** Store.

@@ -13,3 +13,5 @@ cell stays halted, and says to run it again.
 **Cost.** Such a cell is down for the whole scan.
 
 **Test.** `TestALedgerThatIsServingIsHaltedForItsRecoveryAndResumesAfterARefusal` in `internal/recording/recovery`, and `TestStoresThatTurnUpAfterARecoveryAskForAnother` in `e2e`.
+
+**Role.** Store.

@@ -23,3 +23,5 @@ where it had been 4.4. Letting each commit clear the parts for the next, in plac
 **Test.** `TestEveryAnnouncedPartIsRecoveredWheneverTheLedgerIsLost`, which replaces the test that could not fail, `TestNoPartThatStartsAfterAKickIsRecovered` and `TestTheProposalOfTheLastMixerIsRecovered` in `internal/recording/recovery`.
 `TestARecoveryKeepsTheLastSegmentAndTheNewestRoom` in `e2e`. Two older tests there allowed a loss of two segments, and no segment beyond those announced. They now allow no loss, and read the recording to
 check that the guest is in no part that starts after the kick.
+
+**Role.** Store.

@@ -11,3 +11,5 @@
 **Cost.** Each opening takes one small pack and one more write to the ledger (not measured). While two stores are down it is answered `unavailable`, and the room is kept for a repeat of the request.
 
 **Test.** `TestARecoveryKeepsTheLastSegmentAndTheNewestRoom` in `e2e`.
+
+**Role.** Store.

@@ -11,3 +11,5 @@
 **Cost.** One more read for every 8 parts (not measured).
 
 **Test.** `TestALostPartIsReportedThoughARefusedOneHasItsNumber` in `internal/recording/recovery`.
+
+**Role.** Store.

@@ -13,3 +13,5 @@ A writer's list of missing packs is bounded, so such a recovery cannot pass etcd
 **Cost.** None.
 
 **Test.** `TestARecoveryWithoutTwoStoresNeedsForce` in `e2e`, and `TestTheBackupsOfALargerCellMustCoverItsPacks` in `internal/recording/recovery`.
+
+**Role.** Store.

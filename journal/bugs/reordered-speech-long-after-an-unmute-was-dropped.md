@@ -13,3 +13,5 @@ Our first version also let that lower bound stand for the packet when it dated o
 **Cost.** A few more packets wait in the hold.
 
 **Test.** `TestABacklogThatIsReorderedLongAfterAnUnmuteReachesTheMixer`.
+
+**Role.** Relay.

@@ -10,3 +10,5 @@ From a peer that has missed a mute, listeners get only runs that are sure to be 
 **Cost.** A few comparisons for each packet sent. Behind such a peer, listeners hear the speaker again later by the run's slack, which includes `encoding_ms`.
 
 **Test.** `go test ./internal/relay -run 'DemotedListener|PeerHasMissed'`.
+
+**Role.** Relay.

@@ -15,3 +15,5 @@
 **Cost.** Up to two more connections from each edge to each other cell, while replays are watched. Replays still share the throughput of those: they got 1,099 and 1,239 segments of about 1,250.
 
 **Test.** `TestReplaysFromAnotherCellDelayNoLiveViewer` in internal/edge, where a part waited 3 s without the fix, and `TestBulkRequestsHaveAConnectionOfTheirOwn` in internal/wire/mesh. In the case that showed it, live viewers now fell 0.9 and 0.6 s behind, and all 240 of their requests were served. That was with BBR. CUBIC is untested.
+
+**Role.** Edge.

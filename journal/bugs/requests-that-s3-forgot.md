@@ -14,3 +14,5 @@
 
 The first form of this fix went by the time since the request was sent. A second tester of the stores showed that on a link of 10 Mbit/s it repeated uploads that were still
 under way, so that a backlog never drained. Progress is now read from the kernel, on Linux, and a request that has not all arrived gets 8 s. One run in nine still choked on overloaded cores, so nothing is sent again while any slow upload is moving. `TestABacklogDrainsOverANarrowLinkToS3` covers that.
+
+**Role.** Store.

@@ -37,3 +37,5 @@ A sender that ignores the checks too completes no round trip after its handshake
 to send at once behind a queue or 500 ms later on a clear path. To mix it is wrong in the one case, and to leave it out loses all that it says in the other. DTLS has no round trip left: heartbeats (RFC 6520) are optional, and WebRTC does not use them.
 We believe such a sender, as before. The tests with `IgnoresChecks` in their names show what that costs, and are expected to fail. The one of a move passes
 since audio is [placed by the end of the old stream](a-dead-downlink-costs-speech.md#a-browser-that-dates-nothing).
+
+**Role.** Relay.

@@ -10,3 +10,5 @@ Shaka 5.3.8 then showed 144 frames in 10 s of a real room, with its buffer in on
 an older format began plays live in Shaka once its live end is new. Its older segments need another player.
 
 **Tests.** `TestAFragmentListsVideoFirstWhereverItsSamplesLie`, `TestShakaPlaysSyntheticAndRealRoomsLive`, `TestShakaPlaysALiveFeedThatFormat5Began`.
+
+**Role.** Edge.

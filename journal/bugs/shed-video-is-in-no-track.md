@@ -19,3 +19,5 @@ It helps only where forwarding is most of the cost, and `TestAHostileRoomCostsAb
 To receive, log, copy and store a packet is itself work that nobody has booked, and the other rooms would pay for it. Not tried: a larger guarantee for small rooms, which admits fewer of them.
 
 **Test.** `TestVideoThatIsOverItsRoomsAllowanceIsSaved`, which is expected to fail.
+
+**Role.** Relay.

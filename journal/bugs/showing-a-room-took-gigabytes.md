@@ -12,3 +12,5 @@ and another room's feed held for up to 5.7 s.
 **Cost.** Over 100 requests at once, or 10 a second, from one room's unseated guests at one node get 429.
 
 **Test.** `TestAHostCannotExhaustControlByShowingTheirRoom` in e2e, and `TestANewInvitationBringsNoNewBurst`.
+
+**Role.** Control.

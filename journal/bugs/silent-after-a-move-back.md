@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestFirefoxIsHeardAfterItMovesBack` and `TestChromiumIsHeardAfterItMovesBack` in e2e.
+
+**Role.** Relay.

@@ -76,3 +76,5 @@ Two of the three cases were no twins, and are mended.
   keeps up to a second of a stock client's audio out of the mix. Much of that would have missed its deadline.
 
 The first two packets are [a limit](../../docs/limits.md#the-first-40-ms-of-speech-after-a-browser-wakes-are-saved-before-its-sleep): a good link's 20 ms of jitter makes them the twins of two held ones.
+
+**Role.** Clients.

@@ -14,3 +14,5 @@ TCP's own round trip ends at any proxy, and a quick ping says nothing of a queue
 **Cost.** Such an encoder has less margin beyond the time that its key states.
 
 **Test.** `TestSoundThatIsAlwaysBehindItsPictureGoesOnAirNoLaterForThat`.
+
+**Role.** Relay.

@@ -21,3 +21,5 @@ If both stall, the other relay's packets come in the same instant as the backlog
 **What is left** is a limit. A sender with no video gives nothing that shows where the visit lay, and the live mix may already have used the early date.
 
 **Test.** `TestSpeechAfterAReturnAtTheEndOfAStallLiesInItsPlace` tries 21 times away, with one path stalled and with both.
+
+**Role.** Relay.

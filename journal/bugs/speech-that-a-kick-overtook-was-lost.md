@@ -14,3 +14,5 @@ The first version sent such a connection nothing, and lost backlogs with an unmu
 **Cost.** At most nine parted connections in a room, each under its rate limits and with up to 10 MiB. A guest whose link is up to date at the kick is forgotten at once. One who fakes a stall across it can add to the gap in their own track.
 
 **Test.** `go test ./internal/relay -run StillHolds`.
+
+**Role.** Relay.

@@ -75,3 +75,5 @@ None of these 26 runs leaked, and seed 505 ran three times. The frame from backs
 None lost a good link's video either, but for one `speaker_delay` that a fresh change had caused. So the five earlier cases stay unexplained. They ran three scenarios at once on four cores, and these ran one or two.
 
 **Test.** `go test ./internal/relay -run 'OwnClientReplaces|TwoBursts|ThoughItsSpeakerHangsUp|BeforeARoomsEnd'`.
+
+**Role.** Relay.

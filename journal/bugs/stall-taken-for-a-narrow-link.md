@@ -11,3 +11,5 @@
 **Cost.** None measured.
 
 **Test.** `TestAShortStallIsNotCongestion` in internal/relay; `TestChromiumKeepsItsVideoThroughAShortStall` in e2e.
+
+**Role.** Relay.

@@ -15,3 +15,5 @@
 **With no mute,** no frames were kept for the late ones. The mixer has them, but a new one does not. That showed three times, for 0.2 to 0.4 s of video. A relay now logs the video since the last keyframe again when a silent link resumes, if a mixer has subscribed meanwhile. `TestANewMixerGetsTheKeyframeOfVideoThatALongStallHeld` shows it.
 
 **Test.** `go test ./internal/mixer ./internal/store ./internal/relay -run 'StalledVideoFromJustAfter|ASuccessorHasDropped|BringTheKeyframe'`.
+
+**Role.** Relay.

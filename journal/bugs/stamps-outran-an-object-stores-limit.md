@@ -12,3 +12,5 @@ At first a cold start also checked all eight against the ledger, one after anoth
 **Cost.** Under load a change on S3 waits up to 125 ms more. When its writer dies the shared stamp is up to 3 s old, where it was 1. Nodes that start together still write it once each. All calculated.
 
 **Test.** `TestASuperblockSurvivesAnyOneFlippedBit` and `TestTheSharedSuperblockHasOneWriterWhicheverNodesAreUp` in `internal/node`.
+
+**Role.** Store.

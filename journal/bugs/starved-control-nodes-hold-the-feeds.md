@@ -63,3 +63,9 @@ At full size, one valid run of `sluggish.yaml` with each build had 10.4 s before
 **Cost.** While commits take over 0.5 s, a part that comes during one may wait for two more. A healthy ledger sees the same calls as before.
 
 **Test.** `TestASlowLedgerIsAskedOnlyOnceForEachAnnouncement` and `TestACommitClearsOnlyThePartsThatWaitedBehindItWhenItBegan` in internal/mixer/publish.
+
+## With a commit log
+
+[A commit log for each mixer](../commit-log.md#both-designs) took a shortened `sluggish.yaml` from 6.1 to 7.9 s between announcements to 1.8 to 2.1 s. The end-to-end test, which starves the nodes harder, had 2.6, 1.7, 3.3 and 2.1 s, so it stays open.
+
+**Role.** Ledger.

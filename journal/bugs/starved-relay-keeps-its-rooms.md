@@ -11,3 +11,5 @@
 **Cost.** A relay is degraded sooner, and admission stops sooner when most relays are that late. Not measured.
 
 **Test.** `TestARelayThatShedsVideoSaysThatItIsLate` in internal/relay.
+
+**Role.** Relay.

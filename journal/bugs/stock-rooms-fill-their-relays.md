@@ -25,3 +25,6 @@ and `squeeze.yaml` failed at 0.68 of each. So a lower surcharge would admit room
 **Test.** `TestEightCoresOfRelaysAdmitFourHundredRoomsOfStockClients` in internal/control/admission, expected to fail.
 
 **Since then** [the whole surcharge is booked](admission-counted-too-little.md), so all 400 need cores of 214.
+The surcharge then proved [too low by far](../what-a-full-relay-costs.md#the-prices-had-the-wrong-shape), and `TestRoomsOfEverySizeFillARelayAlike` replaced the test.
+
+**Role.** Control.

@@ -18,3 +18,5 @@ So a pack's homes are now unready while no store lists it, as on S3, and `/ready
 **Cost.** `recover` on a sound cell lists each store before it declines.
 
 **Test.** `TestALedgerThatHasOutlivedSomePacksIsRebuiltByForce` and `TestLostPacksAreGivenUpWithoutAStoreThatIsDownButNotWithoutOneThatIsUp` and `TestAForcedRecoveryLeavesNoAbsentStoresForWhichItsLedgerWouldWait` in internal/recording/recovery, and `TestAStoreIsUnreadyWhileOneOfItsPacksIsOnNoStore` in internal/store, which replaces a test that demanded the opposite.
+
+**Role.** Store.

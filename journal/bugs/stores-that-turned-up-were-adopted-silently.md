@@ -13,3 +13,5 @@ and notes it in the ledger, and `kiteline recover` takes that as a reason to run
 **Cost.** None for a store that the recovery read.
 
 **Test.** `TestStoresThatTurnUpAfterARecoveryAskForAnother` in `e2e`.
+
+**Role.** Store.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAStreamEndsWithItsToken` in e2e.
+
+**Role.** Control.

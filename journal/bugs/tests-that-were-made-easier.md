@@ -11,3 +11,5 @@
 **Cost.** About two minutes of tests.
 
 **Test.** `TestChromiumRecoversVideoFromFECFromTheJoinOn`, `TestFirefoxsTopLayerReachesAListener` and `TestBrowsersGetTheLayerOfABusyCameraThatTheirDownlinkCarries` in e2e; `TestAfterASwapASecondRequestTakesUnderASecond` in internal/relay.
+
+**Role.** Tests.

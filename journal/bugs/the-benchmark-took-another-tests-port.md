@@ -9,3 +9,5 @@
 **Fix.** The test gets a network namespace and cores of its own. Its case and its limits are the same.
 
 **Cost.** None.
+
+**Role.** Tests.

@@ -11,3 +11,5 @@
 **Cost.** An upgrade takes the operator a command for each relay, store and control node.
 
 **Test.** `TestTheChartsCellScalesDrainsAndFollowsItsPods` checks the rendered strategy. It was not run against Kubernetes.
+
+**Role.** Operation.

@@ -14,3 +14,5 @@ That was read, and not run: we have no Docker engine. The systemd unit and `kite
 **Cost.** None.
 
 **Test.** `TestEveryNodeOfTheComposeFileKeepsItsFolder` in `cmd/kiteline`.
+
+**Role.** Operation.

@@ -19,3 +19,5 @@
 **Cost.** After the upgrade only a backup leads back to 0.6.0.
 
 **Test.** `TestARoomOutlastsARollingUpgradeFromTheLastRelease`, `TestWhatFormat7StoredIsServedUnchanged`, `TestADiskOfFormat7ConfirmsNoPackThatHasNoFile`, `TestANodeFollowsARiseToAFormatBelowItsOwn`, and `make upgrade`.
+
+**Role.** Operation.

@@ -12,3 +12,5 @@ client's next try put the guest back on air.
 **Cost.** None of its own.
 
 **Test.** `TestACopyOfARequestChangesNothingHoweverLateItComes`.
+
+**Role.** Clients.

@@ -22,3 +22,5 @@
 The bound is later than the true cutoff by the time that the change took to commit and to be told. So on 40 ms links, a leak of the first 320 ms after the telling would pass, in a mute that was never acknowledged. Every answered mute is judged as before.
 
 **Test.** `TestAbsentAfterAMuteWhoseAnswerIsLateOrLost` in internal/lab/check.
+
+**Role.** Tests.

@@ -23,3 +23,5 @@ So it did in five runs of its mixer's death at full size, on a host that took up
 The first scenario needs seven cores, and was not run again. Its two breaches for video that was in a track and did not decode are not explained.
 
 **Test.** `TestWhatIsAnnouncedAfterTheProbeHasStoppedIsReadToo` and `TestOnlyWholeFramesInFlawlessPartsCountAsMixedLate`.
+
+**Role.** Tests.

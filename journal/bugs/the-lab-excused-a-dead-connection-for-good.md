@@ -13,3 +13,5 @@ The fault must stand between the link and the relay, and a kill must have ended 
 **Cost.** None to the system.
 
 **Test.** Ten more cases of `TestKept` in internal/lab/check. The old check missed the loss in seven.
+
+**Role.** Tests.

@@ -23,3 +23,5 @@
 The same records showed [a real fault](audio-stayed-choppy-after-a-stall.md), which this clause cannot see.
 
 **Test.** `TestASpeakerWithMutedVideoMustBeBackWithTheirNextWords` in internal/lab/check.
+
+**Role.** Tests.

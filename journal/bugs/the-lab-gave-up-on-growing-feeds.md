@@ -46,3 +46,5 @@ We then made 36 runs of 9a62c176 on another machine, with the death at 0.5, 1 or
 
 - One broke it 108 times. The lab gave up on a feed by the time that the starving ended (4 ms, death at 1 s).
 - **Two broke it although the lab gave up on no feed,** 3 and 2 times (4 and 2 ms, death at 0.5 s). Their first examples are video in `talk-2`: frames 296 to 299 of speaker 1, from 18.121 to 18.321 s, and frames 291 to 299 of speaker 2, from 18.127 to 18.661 s. They ran side by side while the host took up to 19% of other servers' cores, so a stall of the machine may be the trigger. We kept no logs. That was later traced to [two relays that passed a backlog to and fro](two-relays-passed-a-backlog-to-and-fro.md).
+
+**Role.** Tests.

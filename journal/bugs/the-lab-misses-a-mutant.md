@@ -19,3 +19,5 @@ When a cut heals, the mixer's watch or its seat check also refuses the stale par
 **Cost.** Two more runs.
 
 **Test.** `make mutants`. The edit of the compare alone also fails five tests of `internal/mixer/publish`.
+
+**Role.** Tests.

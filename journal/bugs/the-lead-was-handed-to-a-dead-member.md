@@ -13,3 +13,5 @@ are a quorum without it. Only voters count in the timing. And Raft's clock [slow
 **Cost.** None known. In one run of three kills, announcements were at most 1.8 s apart, where they had been 2.9.
 
 **Test.** `TestTheLeadGoesOnlyToAMemberThatStillAnswers`.
+
+**Role.** Ledger.

@@ -12,3 +12,5 @@ Signaling would be prompter, but would give a token that may be seated elsewhere
 **Cost.** One read every 2 s for each open lobby.
 
 **Test.** `TestNobodyWhoWasToldThatTheyWillNotBeSeenIsPutOnAir`.
+
+**Role.** Clients.

@@ -10,6 +10,8 @@
 Another SSRC for each speaker would need a new SDP at each change of seats.
 
 **Cost.** A worker for each seated page, through which every received frame passes. On 3 busy cores, mouth to ear was 490 to 500 ms at the median in two runs, against 475 in one without it, of which the links had 400. Its p99 was no worse.
-A browser without `RTCRtpScriptTransform`, or a page that forbids workers from blobs, fails as `unsupported`.
+A browser without `RTCRtpScriptTransform`, or a page that forbids workers from blobs, fails as `unsupported`, unless the application [accepts a speaker without the gate](../phones.md).
 
 **Test.** `TestABrowserWithoutSignalingPlaysNobodyUnderAnothersName` in e2e. It used to count the looks at which the track was enabled, and showed the bug by chance. It now fails if one frame of the next speaker reaches a track.
+
+**Role.** Clients.

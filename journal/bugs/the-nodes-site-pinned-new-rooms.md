@@ -13,3 +13,5 @@
 **Cost.** A script that set `KITELINE_SITE` for `room create`, or `KITELINE_FORCE`, must give the flag.
 
 **Test.** `TestAConfigsKeyMeansWhatItsVariableMeans`, `TestOnlyTheCommandLineForcesACommand` and `TestANodeNeedsANameThatACommandCanAddress` in cmd/kiteline.
+
+**Role.** Control.

@@ -12,3 +12,5 @@ At first, a store that was killed before its comparison left no note, and could 
 **Cost.** Such a store must be stopped by a signal. In a recovered cell, each start of a store takes one more write, and one whose disk dies in its first seconds must be started once on an empty one before it can be removed.
 
 **Test.** `TestAStoreWithAShowThatNoRecoveryFoundDoesNotFinishItsDrain` in internal/store, and `TestAStoreWithAShowThatNoRecoveryFoundIsNotRemoved` and `TestAStoreThatDiedBeforeItsComparisonWithARecoveryIsNotRemoved` in internal/control.
+
+**Role.** Control.

@@ -12,3 +12,5 @@ Tracks of leftovers were offered as each speaker's own media. Nobody was told of
 **Cost.** One more request before a download.
 
 **Test.** `TestAHostCanDemoteAModeratorWhoHasNoSeat`, `TestAViewerIsToldOfTheEndAndOfADeletionAndStaysOnThePage` and `TestTheStatusPageCountsAFeedThatDoesNotAnswer`. `TestAViewerRewindsReturnsToLiveAndDownloads` rewinds in a Chromium without MediaSource. `TestAHostRunsAFullRoomFromAPhoneAndEndsItAfterLeaving` reads the words above whole tracks, and `TestThePagesRunAPrivateShowFromItsRehearsalToAHandOver` those above leftovers, of which it gives the page a made-up list.
+
+**Role.** Clients.

@@ -11,3 +11,5 @@
 **Cost.** Those tests take longer, beside others that take longer still.
 
 **Test.** None of its own: the crash is rare, and is not the product's.
+
+**Role.** Tests.

@@ -14,3 +14,5 @@ a new cell [gives other ids](a-key-reopened-a-lost-rooms-id.md), and `kiteline r
 **Cost.** The first start of a cell takes 1 s longer.
 
 **Test.** `TestEmptyStoresDoNotVouchForAnEmptyLedgerAgainstABackup`, `TestTheRunbooksRestoreACellUnderItsApplication` and `TestABackupThatComesLateIsMergedWithTheNewCell` in `e2e`.
+
+**Role.** Ledger.

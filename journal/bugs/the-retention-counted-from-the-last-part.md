@@ -11,3 +11,5 @@
 **Cost.** Nine bytes in an ended head, which are new in format 4. Older recordings count as before.
 
 **Test.** e2e `TestTheRetentionCountsFromTheRoomsEnd`.
+
+**Role.** Control.

@@ -14,3 +14,5 @@ The first guess was that rooms catch up too slowly. They did so as fast as a hal
 **Cost.** None in the product.
 
 **Test.** `TestSeeds/overloads`.
+
+**Role.** Tests.

@@ -10,3 +10,5 @@ Counting those from the revocation's write failed one seed of twenty under overl
 **Not covered.** Video, and the uploads of what no offset passes. The model has no disk.
 
 **Test.** `go test ./internal/sim`. It plants a watermark that runs 2 s ahead, and finds it.
+
+**Role.** Tests.

@@ -16,3 +16,5 @@ unless one of them was removed. Only the choice has changed, so what they prove 
 but answered `unavailable`. A zone that is gone for good keeps its half of the stand-ins until its nodes are removed.
 
 **Test.** `TestACellThatWasStoppedInOrderStartsWithoutItsLastNode` and `TestACellStartsWithoutEitherOfTwoZones` in `e2e`, and internal/ledger/standins_test.go.
+
+**Role.** Ledger.

@@ -12,3 +12,5 @@ A reload did the same, and so did either once the link's token had expired.
 **Cost.** None. A copy of the link that was made before the renewal still ends with its token.
 
 **Test.** `TestTheStudioComesBackWithItsRenewedToken` in e2e.
+
+**Role.** Clients.

@@ -11,3 +11,5 @@
 **Cost.** A device that was left off is off in the next show too. A seat whose camera failed is taken over with the camera off.
 
 **Test.** `TestAGuestKeepsTheirNameAndSwitchesAndCanUseANewLink`.
+
+**Role.** Clients.

@@ -15,3 +15,5 @@ The Go client keeps the nodes that it was given, which breaks no promise. It is 
 for each command, and the lab and the demo are given their cell's. An application's own list of addresses is its configuration, which the runbook says to update.
 
 **Test.** `TestTheStudioOutlivesTheReplacementOfEveryMember` and `TestTheStudioLearnsOfANewEdge` in e2e.
+
+**Role.** Clients.

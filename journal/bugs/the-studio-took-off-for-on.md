@@ -12,3 +12,5 @@ Redrawing the label as "on" meanwhile was not chosen: nobody could then turn off
 **Cost.** None.
 
 **Test.** `TestADeviceThatIsTurnedOffWhileItOpensStaysOff` in e2e.
+
+**Role.** Clients.

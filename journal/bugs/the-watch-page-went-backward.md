@@ -15,3 +15,5 @@
 A second tester of the feed found that the first form of this fix left a live show's replay black if it was opened in an outage. `TestALiveShowsReplayThatIsOpenedInAnOutageStarts` covers that.
 `TestTheWatchPageOutlivesItsEdgesOnAMachineWithNoNetwork` waited for the `playing` of a new player, which a page that keeps its buffer need not fire. It now demands that the replay
 plays past what it had buffered, and is never before where it was.
+
+**Role.** Clients.

@@ -10,3 +10,5 @@
 Two of our own tests had sent one body to every route, and were changed.
 
 **Test.** `e2e/consent_test.go`, `TestNoRouteDropsInputInSilence`.
+
+**Role.** Control.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** e2e `TestANodeThatHasLostItsNameIsNotReady`. The two files in `deploy/` have still never been run.
+
+**Role.** Operation.

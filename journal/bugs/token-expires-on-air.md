@@ -11,3 +11,5 @@
 **Cost.** A stolen token of a seated speaker lasts until the seat is lost or the speaker is kicked.
 
 **Test.** `TestASpeakerWhoseTokenHasRunOutOutlivesAControlNode` in e2e.
+
+**Role.** Clients.

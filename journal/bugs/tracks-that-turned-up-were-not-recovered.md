@@ -11,3 +11,5 @@
 **Cost.** A table does not say whether an addendum was committed. So a store that missed a recovery, and alone has an addendum that was not, asks for one in vain.
 
 **Test.** `TestAStoreWithPartsOfTracksThatNoRecoveryFoundAsksForAnother` in internal/store.
+
+**Role.** Store.

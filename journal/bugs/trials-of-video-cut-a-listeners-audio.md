@@ -23,3 +23,5 @@ Eight such listeners in virtual time had shown nothing, and nor did 24 in the la
 Asking that the NACKs go on for 1.2 s with no clean report between did not help: 74 breaches against 78, in invalid runs. In valid runs of that load, it failed with the change and passed without. That harm was worse than the bug, so **the bug is open.**
 
 **Test.** `TestTrialsOfVideoCostAListenerWithoutTransportCCNoAudio` is expected to fail, by no more than the first row. `TestVideoReturnsToALossyListenerWhoseLinkWidens` guards the third row.
+
+**Role.** Relay.

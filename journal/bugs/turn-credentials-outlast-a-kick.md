@@ -17,3 +17,5 @@ Renewing them by signaling would serve only new connections, since a browser app
 A short life would still stop a kicked guest's new allocations. We judged that less than those losses of speech. The real cure is a TURN server that asks the room, which is a feature.
 
 **Test.** `TestATURNCredentialEndsWithAKick` is expected to fail.
+
+**Role.** Control.

@@ -14,3 +14,5 @@ and each node then marks its own disk, so an older binary refuses both.
 **Test.** `TestAControlNodeMarksAnOlderLedgerWithItsFormat`. `TestWhatFormat2StoredIsServedUnchanged` follows the new runbook, with the folders
 of a cell that ed7698c ran: a live room with its seats, keys and tokens, and recordings that had ended, reached the catalog, or been deleted.
 `TestNoFormatChangesWithoutItsVersion` keeps a hash of each declaration that makes a stored or sent format, and fails until whoever changes one has raised the version or recorded the change.
+
+**Role.** Operation.

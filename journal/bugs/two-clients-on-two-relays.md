@@ -11,3 +11,5 @@
 **Cost.** A route on the mesh. The earlier client stays in the feed for about a second. Clients that give no name cannot be told apart, as before.
 
 **Test.** `TestAClientThatReachesOnlyTheStandbyTakesOverAtOnce` in e2e.
+
+**Role.** Control.

@@ -11,3 +11,5 @@
 **Cost.** Two optional fields of an offer. A host who starts an encoder needs no seat in the studio, and loses it.
 
 **Test.** `TestTheNewerOfTwoClientsWithOneTokenKeepsTheSeat` and `TestAnOlderClientThatWakesDoesNotTakeTheSeat` in e2e.
+
+**Role.** Control.

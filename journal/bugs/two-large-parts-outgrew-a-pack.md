@@ -11,3 +11,5 @@
 **Cost.** Such parts go in packs of their own.
 
 **Test.** `TestTheLargestPartsMakeNoPackThatTheStoresRefuse`.
+
+**Role.** Mixer.

@@ -14,3 +14,5 @@ Removing one old ID at a time would have been simpler, but a member that died as
 **Cost.** With lists of four or more, a return takes up to two more changes of Raft's configuration. Two of five no longer serve.
 
 **Test.** `TestTwoMembersOfFiveAcknowledgeNothing`, and `TestFiveMembersLoseNoAcknowledgedWriteToRandomFaults`, which loses two disks in each round.
+
+**Role.** Ledger.

@@ -26,7 +26,7 @@
 4. The exception is a new try by the very same members. A new era's `voters` are those who took part, and nobody else is promoted until a majority of those vote.
    So if the earlier try had served, one of them would have its log.
 
-No clock enters either proof. The stores' [vouching](../../docs/ledger.md#verification) comes after it, as after any cold start.
+No clock enters either proof. The stores' [vouching](../../docs/design/ledger.md#verification) comes after it, as after any cold start.
 
 The simpler rule was to start from any majority, and to rely on the stores' stamps. A stamp is up to a second old, so one disk that had lost its last second would have lost announced parts.
 
@@ -60,3 +60,5 @@ A cold start syncs one more small file on each member, and a return takes up to 
 **Test.** `TestTwoControlNodesServeWhileTheThirdIsDead` and `TestADeathJustAfterARestartHoldsNoFeedForLong` in a whole cell. `TestAnOldDiskIsNoQuorumWhileTheThirdIsAway` sets a trap for each step
 of the argument, and `TestNoAcknowledgedWriteIsLostWhileMembersStayAway` draws faults at random. `TestOneOfTwoControlNodesThatStoppedTogetherComesBack` is expected to fail.
 `TestForceQuorumRestoresServiceAndAStoreIsRemovedOnceItsPacksAreSafe` had relied on the old outage. It now kills its two members at once, and checks all that it did.
+
+**Role.** Ledger.

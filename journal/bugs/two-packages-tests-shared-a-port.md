@@ -12,3 +12,5 @@ A member's ports are unbound from the draw until it has started, and again whene
 **Cost.** None.
 
 **Test.** `TestAnAddressThatNobodyListensOnIsNotGivenTwice`.
+
+**Role.** Tests.

@@ -11,3 +11,5 @@
 **Cost.** None measured.
 
 **Test.** `TestTwoRecoveredCellsKeepEachOthersAddresses` in `internal/control/federation`.
+
+**Role.** Control.

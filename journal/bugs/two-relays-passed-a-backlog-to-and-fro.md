@@ -32,3 +32,5 @@ An independent test restarted a room's two relays in turn, 6 s apart, with no mi
 **Cost.** The backlog still crosses the network, and the writer reads as much from the disk. A block of up to 1 MB that has one new packet is kept whole, once.
 
 **Test.** `TestARestartedRelayKeepsNoSecondCopyOfTheOthersLog` and `TestARestartedRelayFetchesWhatItsCopyOfTheOthersLogLacks`. `TestTwoRelaysThatFetchEachOthersBacklogGetItOnce` demanded two copies, and now demands one.
+
+**Role.** Relay.

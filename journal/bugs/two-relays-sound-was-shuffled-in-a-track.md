@@ -15,3 +15,5 @@ That is [a delay inside a sender](a-delay-inside-a-sender-let-a-mute-out.md). We
 **Cost.** One comparison for each frame and flow of a download.
 
 **Test.** `TestSoundStaysInOrderThoughTheOtherRelayDatesItEarlier`.
+
+**Role.** Store.

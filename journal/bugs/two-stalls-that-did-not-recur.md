@@ -17,3 +17,5 @@ But the build of the first run, 8c348e0, had only 2.6 s with one member away. So
 **Found by** the audit's drill `regions`, with seed 17165. Three runs at the time did not show it again.
 
 **The attempt.** That drill and seed ran twice more. Of 219 unmutes and joins, the slowest showed a picture after 1.9 s, and every other check held.
+
+**Role.** Tests.

@@ -17,3 +17,5 @@ Every packet then has the dates that it would have if they had sent to the secon
 **Fix.** None was built. Where the two runs overlap by the sender's clock, the step shows, and the mixer could leave out the next 300 ms. That would not cover the case above, and might cost a client that repeats packets at an ordinary move.
 
 **Test.** `TestAClockThatStepsBackBeforeAQuickReturnRunsNothingBackward`, and `TestASenderAndARelayWhoseClocksAreBothBehindRunNothingBackward`, which is expected to fail.
+
+**Role.** Mixer.

@@ -13,3 +13,5 @@ Nothing stored is keyed by the secret, so only tokens and the webhook's key chan
 **Tried.** Of 50 resavings of two secret files and a config, 43 give the same key and 7 are refused: three empty files, terminal colour codes, and JSON with a comment, a trailing comma or a Markdown fence.
 
 **Test.** `cmd/kiteline/config_test.go`, `internal/wire/mesh/secret_test.go`.
+
+**Role.** Operation.

@@ -11,3 +11,5 @@
 **Cost.** A goroutine for each forwarded stream, and up to 128 KB for one that is not read.
 
 **Test.** `TestUnreadStreamsCannotCutOneCellOffFromAnother`.
+
+**Role.** Control.

@@ -10,3 +10,5 @@ Withholding receipts from speakers with no tile would have missed a codec's cras
 **Cost.** In such a room the offsets are one part older, so relays keep more, and are nearer to writing their logs to disk. A successor may save some pictures that were also shown.
 
 **Test.** `TestVideoThatIsNotShownIsSavedAcrossATakeover`.
+
+**Role.** Mixer.

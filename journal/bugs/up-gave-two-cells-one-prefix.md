@@ -11,3 +11,5 @@
 **Cost.** What an older build recorded in a second cell on S3 lies under the first cell's prefix.
 
 **Test.** e2e `TestUpRestartsTwoCellsOnS3`.
+
+**Role.** Operation.

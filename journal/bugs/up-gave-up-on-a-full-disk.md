@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** e2e `TestUpStartsWithFullStoresAndWithoutANodeThatWasAddedByHand`.
+
+**Role.** Operation.

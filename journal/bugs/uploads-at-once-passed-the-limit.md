@@ -11,3 +11,5 @@
 **Cost.** Two more reads for each new image.
 
 **Test.** `TestUploadsAtOnceDoNotPassARoomsLimit` in control.
+
+**Role.** Control.

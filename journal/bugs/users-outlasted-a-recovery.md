@@ -11,3 +11,5 @@
 **Cost.** None. What an earlier recovery has left goes at the next.
 
 **Test.** `TestARebuildDeletesAllThatARetirementWould` in the ledger.
+
+**Role.** Ledger.

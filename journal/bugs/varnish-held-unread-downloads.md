@@ -11,3 +11,5 @@
 **Cost.** A download is not retried at a second edge, and its connection is closed after it.
 
 **Test.** e2e `TestUnreadDownloadsTakeNoMemoryOfVarnish`.
+
+**Role.** Edge.

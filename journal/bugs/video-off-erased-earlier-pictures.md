@@ -14,3 +14,5 @@ A feed that was behind a `camera_on` still [showed what was sent before it](vide
 **Cost.** A field in the seats and in their exits, in format 4.
 
 **Test.** `TestVideoThatIsTurnedOffWithNoMixerIsRecordedUpToThen` in e2e.
+
+**Role.** Mixer.

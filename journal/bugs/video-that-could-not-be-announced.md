@@ -17,3 +17,5 @@ from a second after it, live or later. A `camera_on` then ends the pause at that
 
 Take two clients that do not say `stopped`. One turns its video on and cannot reach control. The other sends video while it is off, as for a preview, and has nothing to say. Every node gets the same from both,
 a part must be cut within seconds, and a saved one never changes. So either the first is left out or the second is shown, and we keep to the first.
+
+**Role.** Mixer.

@@ -12,3 +12,5 @@ For the relay to drop the video would have cost a keyframe request at each `came
 **Cost.** A field in the seats, in format 4. A speaker with 50 pauses that the feed has not passed cannot turn their video on until it has.
 
 **Test.** `TestVideoThatIsOffForAWhileWithNoMixerIsNotRecordedMeanwhile` in e2e, and `TestASuccessorShowsNoVideoThatWasOff` in the mixer.
+
+**Role.** Mixer.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestViewersWhoKeepComingDoNotKeepAnOldUpstreamInUse`. e2e `TestARecoveredFirstCellDoesNotDenyItsService` showed it by chance: under load it failed 7 of 30 runs before the fix, and none of 30 after.
+
+**Role.** Edge.

@@ -18,3 +18,5 @@
 **Test.** `TestAFeedWhoseBacklogIsRefused` in internal/mixer is that issue's. `TestACodecOnAFullCoreGetsAsMuchAsAnotherProgram` in internal/media/real shows the cause: a third of another program's share.
 
 A codec could instead run 5 below its mixer, which is nice 0 where the mixer may take -5. We did not try that: codecs would then compete evenly with a ledger on the same cores, and full cores would still delay the feed.
+
+**Role.** Clients.

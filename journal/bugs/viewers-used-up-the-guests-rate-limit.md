@@ -13,3 +13,5 @@
 **Test.** `TestViewersAsksLeaveASeatedUserTheirLimit` and `TestAnotherCellForwardsAModeratorsWholeBurst` in control.
 
 **Left as it is.** Eight addresses can use up a room's anonymous asks, and floods are not limited by address. Holders of one shared token differ in nothing else, and a CDN looks like a flood. Neither touches a speaker's limit.
+
+**Role.** Control.

@@ -13,3 +13,5 @@
 **Cost.** A report has seven numbers for a room, and not one. Each segment's first part takes a look at the feed's head.
 
 **Test.** `TestViewersWhoseFetchesAlternateBetweenEdgesCountOnce` in internal/wire/audience, and `TestViewersWhoHaveRewoundAreNotCounted` in internal/edge.
+
+**Role.** Edge.

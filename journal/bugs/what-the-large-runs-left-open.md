@@ -21,3 +21,5 @@
 | A relay was evacuated under 5% of steal | We considered going by the worst core's steal, and did not build it: on most virtual machines that would switch off the early sign of a narrow link. | It stays a known issue. |
 | Its rooms failed `absent` and `content`, and one picture ran backward | `extra/queued.sh 77`, once, which makes queues of seconds that the lab does not know of | `content` and `kept` held. `absent` broke 52 times, all in the clause on forwarding, which dates a frame by its arrival and so cannot tell such a queue from a late relay. The backward picture was not reproduced. |
 | New viewers began 4.4 s behind | The audit's `rotate`, with seeds 24241 and 24242, on four cores where it had had two | Both passed, at most 3.3 s behind. |
+
+**Role.** Tests.

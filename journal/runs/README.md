@@ -3,9 +3,13 @@
 The command is `bin/kitelab run scenarios/NAME.yaml`, with the file's own seed. Times are in ms. All machines are virtual, and "steal" is the most that
 the host took of a server's cores in one second. A long hold in a run that passed falls in an outage.
 
+[final.md](final.md) has the runs of the final build, 360373b4, and compares it with e6d77022 and the baseline.
+[main-c9c7c444.md](main-c9c7c444.md) has earlier runs of `main` and `stock`, and [admission.md](admission.md) and [first-refusals.md](first-refusals.md) those of full cells.
 [release.md](release.md) has every one-machine scenario on the release, and [every-check-after-the-fixes.md](every-check-after-the-fixes.md) the latest run of each check.
-[the-stricter-lab.md](the-stricter-lab.md) has the first runs that judged the quarantine.
-[traced-overloads.md](traced-overloads.md) follows each lost frame of some overloaded runs. [storms.md](storms.md) has later runs of `storm` and `sluggish`, [cost-of-the-fixes.md](cost-of-the-fixes.md) of `main`, and [faults-after-the-fixes.md](faults-after-the-fixes.md) of `failover`, `zombies` and `disks`.
+[backbone.md](backbone.md) has the backbone runs. [the-stricter-lab.md](the-stricter-lab.md) has the first runs that judged the quarantine.
+[stalls-again.md](stalls-again.md) has later ones, in which each packet that missed its track was traced.
+[stalls-on-fresh-seeds.md](stalls-on-fresh-seeds.md) has the latest, with each frame that lay late in its track.
+[traced-overloads.md](traced-overloads.md) follows each lost frame of some overloaded runs. [storms.md](storms.md) has later runs of `storm` and `sluggish`, [cost-of-the-fixes.md](cost-of-the-fixes.md) of `main`, and [faults-after-the-fixes.md](faults-after-the-fixes.md) of `failover`, `zombies` and `disks`. [main-309e5d65.md](main-309e5d65.md) compares `main.yaml` with 0.7.0.
 
 ## Format 6
 
@@ -133,7 +137,7 @@ On a quiet EPYC with 32 cores, three runs each, each build with its own lab. 7da
 
 Ten of the eleven frozen scenarios fit one machine. **Nine passed, and `overload.yaml` failed all three of its valid runs.** Six of our own failed.
 [bench.md](bench.md) has the baseline beside it, [odd-scenarios.md](../odd-scenarios.md) the random files, and [earlier.md](earlier.md) older runs.
-[many-machines.md](../many-machines.md) explains the `peak-*.json` files, and [twenty-thousand-rooms.md](../twenty-thousand-rooms.md) the `service-*.json` files.
+[many-machines.md](../many-machines.md) explains the `peak-*.json` files, and [twenty-thousand-rooms.md](../twenty-thousand-rooms.md) the `service-*.json` files, but for `service-logs-*.json`, which [separate-machines.md](separate-machines.md) does.
 
 The machine is virtual, with 32 cores of Intel Xeon (Emerald Rapids). `main`, `storm`, `crowd` and the first and last `overload` had it to themselves, and most others ran side by side on cores of their own.
 The command is `bin/kitelab run scenarios/NAME.yaml --seed N`. Times are in ms. A long hold in a run that passed falls in an outage, such as the seconds of `zombies.yaml` without a majority.

@@ -83,6 +83,117 @@ Only seed 24648 broke clauses that are never excused:
 
 We traced neither. No run of the new build met so busy a host, so these runs do not show that it is free of them.
 
+## 8443550d against e6d77022
+
+8443550d has the relay's one queue and the quarantine, and nothing yet against lateness. The runs alternate on a virtual EPYC of 32 cores, each build with its own lab. None passed.
+
+| run | build | valid | most steal in a second | lab's lag at p99, ms | gap between announcements, s | longest stall, s | speakers' gap, s | relays' cores | mixers' MB |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | e6d77022 | no | 31% | 83 | 37.8 | 35.8 | 42.8 | 9.96 | 11,999 |
+| 2 | 8443550d | yes | 2% | 20 | 5.3 | 3.5 | 3.7 | 7.70 | 3,819 |
+| 3 | e6d77022 | yes | 1% | 15 | 4.4 | 2.5 | 3.2 | 7.64 | 3,088 |
+| 4 | 8443550d | no | 4% | 46 | 7.2 | 5.4 | 9.3 | 8.21 | 4,239 |
+| 5 | e6d77022 | no | 4% | 31 | 4.6 | 2.4 | 5.1 | 8.01 | 3,147 |
+| 6 | 8443550d | no | 35% | 445 | 49.1 | 60.2 | 62.2 | 7.17 | 11,830 |
+
+So the quarantine made the storm worse: by a second of stall in the one valid run of each, and by a quarter of the mixers' memory. A calm run takes 26 of the 32 cores, of which the lab has 9.
+Three moments break promises: the ramp's end, the mixer's death, and the relay's death, at which the bystanders lose video. Run 1 saved two frames of audio from after a kick.
+Runs 2 and 6 broke the clause of `kept` on the edges of a time on air, by 1 and 7,758 runs of frames that were sent to an overloaded relay.
+
+## eb59752d against 8443550d
+
+eb59752d has [late commits that cause no copy](../late-commits.md), [the replay's share](../replay-share.md), [one deadline](../one-deadline.md) and [hints at the edges](../late-rooms-at-the-edge.md).
+The runs alternate on a quiet machine of 32 cores. The new build also wrote a trace of each part's steps, which costs it a little. **These runs show no gain in the gap.**
+
+| build | seed | valid | at the mixer's death: gap, stall, speakers' gap | at the relay's | broken |
+|---|---|---|---|---|---|
+| 8443550d | not noted | | It had no verdict after 250 s, and we stopped it. | | |
+| eb59752d | 26472 | yes | 4.5, 2.5, 1.1 | 3.0, 0.7, 1.4 | `hold` 111, `capacity` 16, `seat_order` 13 |
+| 8443550d | 28130 | yes | 4.4, 2.2, 0.9 | 2.5, 0.1, 1.7 | `hold` 10 |
+| eb59752d | 753 | yes | 3.6, 1.6, 1.0 | 2.3, 0.3, 2.1 | `hold` 5 |
+| 8443550d | 2188 | yes | 4.2, 2.0, 1.5 | 2.2, 0.0, 1.5 | none: **it passed** |
+| eb59752d | 28134 | yes | 4.4, 2.1, 1.0 | 2.2, 0.1, 1.7 | `speaker_delay` 2 |
+
+The old build's bystanders stalled at the mixer's death. In the new build their announcements were then at most 1.5 s apart. Its examples of `hold` and `speaker_delay` are all bystanders at the *relay's* death, and the others are from the ramp's end.
+
+This is the takeover of seed 753, in milliseconds after the death. The other two runs had the same shape, and their last replays came at 2,781 and 3,773.
+
+| | first room | median | 90% | last |
+|---|---|---|---|---|
+| planned | 489 | 495 | 501 | 502 |
+| placement heard | 554 | 667 | 766 | 789 |
+| claimed | 615 | 782 | 938 | 1,051 |
+| subscribed | 633 | 804 | 976 | 1,079 |
+| **replayed** | 664 | 1,082 | **1,842** | **2,898** |
+| cut | 667 | 1,258 | 2,031 | 2,969 |
+| packed | 678 | 1,402 | 2,054 | 2,985 |
+| saved | 695 | 1,441 | 2,301 | 3,148 |
+| committed | 782 | 1,480 | 2,563 | 3,327 |
+| announced | 768 | 1,518 | 2,617 | 3,391 |
+
+An announcement can be noted before its commit, since the mixer notes that only when it has the answer.
+
+So the median room is in time, and the tail is the replay. The mixers took 6 to 7 cores for at least 3 s, where they need 4, and allocated about 2 GB in that time. With the lab's 9 cores, the machine was then about nine tenths full.
+
+We did not find out whether the relays' loops or the mixers' trunk readers hold those replays up. Two later changes may help, and were not in these runs: a half-idle loop no longer counts as late, and a late room no longer copies its backlog.
+Two more ideas are unmeasured. One is huge pages for a mixer's heap. The other is to cut no second part of a late room while other rooms still await their replay, since the cutters compete with the readers for the same cores.
+
+## 46c1c4ac against e6d77022
+
+46c1c4ac has all the changes against lateness, the relays' short steps among them. The runs alternate on a virtual EPYC of 32 cores, on fresh seeds, each build with its own lab. **None passed.**
+
+| seed | build | valid | lab's lag at p99, ms | gap between announcements, s | longest stall, s | speakers' gap, s | relays' cores | mixers' MB | broken |
+|---|---|---|---|---|---|---|---|---|---|
+| 9101 | e6d77022 | no | 81 | 34.0 | 31.8 | 27.5 | 10.38 | 16,106 | It collapsed at the mixer's death, and broke `absent` too. |
+| 9101 | 46c1c4ac | yes | 20 | 3.7 | 1.7 | 1.7 | 7.76 | 3,753 | `capacity` and `seat_order`, first at the ramp's end |
+| 9102 | e6d77022 | yes | 17 | 3.8 | 1.5 | 3.0 | 7.71 | 3,028 | `hold` at the mixer's death, and `speaker_delay` at the relay's |
+| 9102 | 46c1c4ac | no | 21 | 3.8 | 1.7 | 1.4 | 7.82 | 3,811 | `hold`: three stalls, first a bystander's at the mixer's death |
+| 9103 | e6d77022 | yes | 20 | 5.7 | 3.7 | 2.6 | 7.82 | 3,220 | `capacity`, `hold` beyond 3 s, and `speaker_delay` |
+| 9103 | 46c1c4ac | yes | 19 | 3.9 | 1.6 | 1.3 | 7.83 | 3,827 | `capacity`, `hold` and `seat_order`, first at the ramp's end |
+
+The new build is steadier, halves the speakers' gap, and broke `speaker_delay` in no run. Its best run stalls viewers no less than the old build's best, and the aim of 2 s between announcements is far off.
+No role takes less CPU. Mixers take a fifth more memory than at e6d77022, and the lab twice as much. In both valid runs the first example of each breach is within 2 s of the ramp's end, when the machine is fullest.
+
+## Where a takeover's time goes now
+
+These are storms of 740 thin rooms and 60 bystanders, on eight cores that were 85% busy before the death. One mixer took all the rooms over. Each line is one run. The times are those of the last room, in milliseconds after the mixer heard of the first.
+All have huge pages for the mixer and [its smaller lists](../mixer-cpu.md#halfway-to-the-fixed-work). *Paced* means that no late room got a further part within 450 ms while others awaited their replay or, in the last line, their first commit.
+
+| build | claimed | replayed | cut | committed | on time | gap between announcements | stall |
+|---|---|---|---|---|---|---|---|
+| heads in the ledger, parts in the order of their replays | 514 | 785 | 1,187 | 1,484 | 2,823 | 3,013 | 1,027 |
+| the same, paced | 278 | 451 | 824 | 1,122 | 1,668 | 2,284 | 103 |
+| the commit log, and [parts by when they were due](../one-deadline.md#a-nearly-full-mixer) | 295 | 401 | 831 | 924 | 1,601 | 2,140 | 0 |
+| the same, paced | 550 | 647 | 797 | 948 | 2,197 | 1,952 | 0 |
+
+- **The replay is no longer the tail.** The last came 100 to 270 ms after the last claim. So we cannot say what held it up at full size before. A mixer then allocated 1 MB for each room, in small pages. It now allocates 0.75 MB in those 3 s, and page faults take 2% of its takeover.
+- **The tail is the cutting,** of which 64% is fixed work: each camera from its last keyframe, and the time that was missed.
+- **Pacing showed no gain, and is left out.** The first two runs differ as much in their claims, which come before any cut. In the last, the rooms were on time 0.6 s later.
+
+The host stole up to 16% of the cores in a second. All four runs broke `capacity` or `seat_order` before the death. They had one control node, and we did not trace that.
+
+## 1bddd701 against e6d77022
+
+1bddd701 has the commit log, the cheaper mixer and its new order, and the cheaper relays, edges and control. The runs of the whole `storm.yaml` alternate on a virtual EPYC of 32 cores, on fresh seeds, each build with its own lab.
+**The new build passed all three, and the old none.** The gaps and stalls are those at the mixer's death, in seconds.
+
+| seed | build | host wait | valid | lab's lag at p99, ms | gap between announcements | longest stall | speakers' gap: at the mixer's death, the relay's | broken |
+|---|---|---|---|---|---|---|---|---|
+| 6561 | e6d77022 | 16.7 | no | 63 | 25.5 | 6.1, and 33.6 in the whole run | 17.7, 2.7 | It collapsed at the mixer's death, and broke `absent` once. |
+| 6561 | 1bddd701 | 3.3 | yes | 10 | 2.37 | 0.28 | 0.8, 1.5 | none |
+| 6562 | e6d77022 | 3.9 | yes | 17 | 6.07 | 3.80 | 1.4, 2.9 | `hold`, `capacity` |
+| 6562 | 1bddd701 | 3.9 | yes | 10 | 2.50 | 0.30 | 0.8, 1.9 | none |
+| 6563 | e6d77022 | 6.4 | yes | 20 | 6.05 | 3.93 | 1.3, 3.4 | `hold`, `capacity`, `live`, `seat_order` |
+| 6563 | 1bddd701 | 3.1 | yes | 10 | 2.86 | 0.70 | 0.8, 1.3 | none |
+
+| cores, in the valid runs | relays | mixers | control | edges | stores | the lab |
+|---|---|---|---|---|---|---|
+| e6d77022 | 7.72, 7.78 | 4.24, 4.26 | 2.40, 2.42 | 1.99, 2.00 | 0.95, 0.96 | 8.74, 8.86 |
+| 1bddd701 | 7.02 to 7.16 | 3.60 to 3.65 | 1.61 to 1.63 | 1.25 to 1.29 | 0.59 to 0.64 | 9.04 to 9.22 |
+
+**The aim of 2 s between announcements and no stall is missed,** by 0.4 to 0.9 s. At the relay's death the gap was 1.8 s, and nobody stalled.
+These runs were not traced, so they do not say which change gave what, nor whether the cutting is the tail at this size too. We did not note their memory.
+
 ## Deaths beside starved survivors
 
 200 thin rooms of six are on one of two relays and one of two mixers, each of one core. The other two lose 80% of their cores from 3 to 48 s. The rooms' mixer dies at 5 s, and their relay at 30 s.

@@ -40,7 +40,7 @@ In several seeds, stretches of a track lay 0.35 to 2.2 s late. In seed 908 one l
 
 e6d77022 had 5 breaches at 80 rooms and 11 at 110. Those that we read were the checker's fault, which awaited silent speakers whose video was muted. Audio after a stall was choppy in 13 of 283 flows, and in none of 240 after its fix. One run was invalid.
 
-At 11d5564e, seeds 27 and 28 passed. Seed 26 broke `absent` once: a good link's quarantine had two frames of audio from 25.5 s after its speaker went backstage, 62.6 s into the run. That resembles the move at a room's end above, but was not traced.
+At 11d5564e, seeds 27 and 28 passed. Seed 26 broke `absent` once: a good link's quarantine had two frames of audio from 25.5 s after its speaker went backstage, 62.6 s into the run. That was [the move at a room's end](../bugs/a-rooms-end-made-speakers-move.md) again.
 
 ## Single frames
 
@@ -54,4 +54,4 @@ Nine overloaded runs preceded the queue. In two the lab lagged by 1.5 to 2.5 s: 
 | misplaced audio | Seen three times: one packet by 0.57 s, one by 1.2 s, and five by 0.79 s. |
 | a collapsed cell | With announcements 21.9 s apart, 42 feeds skipped a second. |
 
-At 11d5564e, 50 rooms with drains and stalls passed. 190 thin rooms on two cores broke time limits, as meant, and the new clause of `kept` once: five pictures from the edge of a time on air, captured from 0.4 s before a mixer's pause, were saved nowhere. That was not traced.
+At 11d5564e, 50 rooms with drains and stalls passed. 190 thin rooms on two cores broke time limits, as meant, and the new clause of `kept` once: five pictures from the edge of a time on air, captured from 0.4 s before a mixer's pause, were saved nowhere. [A loss that fits](../bugs/a-mixer-dropped-video-after-an-unheard-unmute.md) has since been found and fixed.

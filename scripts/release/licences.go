@@ -27,7 +27,7 @@ const (
 var listStart string
 
 var (
-	npmLocks    = []string{"web/package-lock.json", "e2e/testdata/libdatachannel/package-lock.json"}
+	npmLocks    = []string{"web/package-lock.json", "e2e/testdata/libdatachannel/package-lock.json", "e2e/testdata/phone/package-lock.json"}
 	licenceFile = regexp.MustCompile(`^((UN)?LICEN[CS]E|COPYING|NOTICE)\b`)
 )
 

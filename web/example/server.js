@@ -1,5 +1,5 @@
 // The least backend: it opens a room for each visitor, and prints what the service's webhook tells.
-// docs/packages.md says how to run it.
+// docs/guides/packages.md says how to run it.
 
 import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";

@@ -17,6 +17,7 @@ const VERDICTS = { ok: ["good", "All is well"], warning: ["warn", "Working, but 
 const RESOURCES = {
   relay: "Relays' CPU", mixer: "Mixers' CPU", edge: "Edges' CPU", cores: "Shared CPU", engine: "Mixers with codecs", network: "Network",
   store: "Stores' writes", disk: "Stores' disks", inodes: "Stores' inodes", ledger: "Ledger's disks", commits: "Ledger's writes",
+  signaling: "Signaling streams",
 };
 
 const last = new Map();
@@ -175,9 +176,10 @@ async function reportSilence(since, failure) {
   setText(ui.summary, `Its state is unknown: no answer since ${timeOf(since)}.`);
   const why = failure ? explain(failure) : "The service does not answer.";
   redraw(ui.rooms, [make("tr", {}, make("td", { colSpan: 9, className: "bad" }, `Unknown. ${why}`))]);
-  const reached = (await Promise.all(cell.control.map((url) => probe(`${url}/static/cell.json`)))).filter(Boolean).length;
+  const control = [...new Set([...cell.control, ...cell.fallback])];
+  const reached = (await Promise.all(control.map((url) => probe(`${url}/static/cell.json`)))).filter(Boolean).length;
   if (known || refused) return;
-  say(`The service does not answer. This page reaches ${reached} of ${cell.control.length} control nodes.`, true);
+  say(`The service does not answer. This page reaches ${reached} of ${control.length} control nodes.`, true);
 }
 
 let refused = false;

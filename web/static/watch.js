@@ -22,7 +22,8 @@ const LAST_S = 4;
 
 const room = location.pathname.split("/").pop();
 // A control node serves this page too, but no feed.
-const knownEdges = () => [...new Set(cell.control.includes(location.origin) ? cell.edges : [location.origin, ...cell.edges])];
+const isAtControl = () => [...cell.control, ...cell.fallback].includes(location.origin);
+const knownEdges = () => [...new Set(isAtControl() ? cell.edges : [location.origin, ...cell.edges])];
 await persistently(async () => knownEdges().length > 0 || cell.renew().then(() => Promise.reject(new Error("no edge is known"))));
 const replay = new URLSearchParams(location.search).has("replay");
 const player = new Player(ui.feed, knownEdges(), room, { replay, token: link.get("viewer") ?? undefined });

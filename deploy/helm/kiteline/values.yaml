@@ -5,6 +5,9 @@ imagePullSecrets: []
 # A Secret whose key "cell" is the file from `kiteline secret`. The chart makes none, so an uninstall cannot lose it.
 secretName: kiteline
 
+# The most rooms that the cell should carry. From 1,000, a new cell has five members and API nodes.
+rooms: 0
+
 clusterDomain: cluster.local
 # "::" serves IPv6 as well.
 listen: 0.0.0.0
@@ -15,7 +18,7 @@ envFrom: []
 # Every role has these:
 #   cores      its CPU request, and all that admission counts on. There is no CPU limit, since throttling delays packets.
 #   memory     its request and its limit.
-#   storage    the size of each pod's volume. Mixers and edges have an emptyDir instead.
+#   storage    the size of each pod's volume. API nodes, mixers and edges have an emptyDir instead.
 #   args       more flags: see `kiteline ROLE --help`.
 #   pod        more fields of its pods' spec, such as nodeSelector, tolerations or serviceAccountName.
 # Relays, mixers and edges also have:
@@ -23,7 +26,10 @@ envFrom: []
 #   maxReplicas    the most that autoscaling starts. replicas is then the fewest.
 
 control:
-  # The first three hold the ledger. Any more serve the API only.
+  # How many hold the ledger: 3 or 5. By default it follows from rooms. It counts only at a cell's first start:
+  # later, see "Changing the control nodes" in docs/operations/operating.md.
+  members: null
+  # There are at least as many as members. Any more serve the API only.
   replicas: 3
   cores: 2
   memory: 4Gi
@@ -35,8 +41,21 @@ control:
   args: []
   pod: {}
 
+# Control nodes that are not members, and hold the clients' signaling streams. Clients turn to control's URL only while none answers.
+api:
+  # By default, none under 1,000 rooms. From there, one for each 10,000 streams, at six for each room, and a spare.
+  replicas: null
+  cores: 2
+  memory: 4Gi
+  # Where the public reaches them. It is required if control has a publicURL, and should differ from that.
+  publicURL: ""
+  service: {type: ClusterIP, annotations: {}}
+  # They also get control's args.
+  args: []
+  pod: {}
+
 store:
-  # Before you lower this, see "Removing any other node" in docs/operating.md.
+  # Before you lower this, see "Removing any other node" in docs/operations/operating.md.
   replicas: 3
   cores: 2
   memory: 4Gi

@@ -3,7 +3,7 @@
 // Each room has a price in CPU time and bytes (price.go). Each node's record in the ledger says what it has to work with, and
 // a relay's or a mixer's heartbeats say how much of that price a core carries ([tariff.Gauge]). A room is admitted if, after the
 // worst loss of a node, machine or zone, the prices still fit every set of cores and every link (pools.go),
-// the disks (disks.go) and the ledger, and if its speakers could all connect again in time (reconnects.go).
+// the disks (disks.go) and the ledger, and if its speakers could all connect again in time (reconnects.go, streams.go).
 // Two checks guard against what prices cannot foresee: rooms that open faster
 // than their speakers can connect (backlog.go), and nodes that are running late (brake.go). What rooms cost
 // beyond their prices comes with the heartbeats, and counts as booked.

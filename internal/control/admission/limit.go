@@ -7,7 +7,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/node/tariff"
 )
 
 const (
@@ -55,6 +54,13 @@ type guestLimit struct {
 	least, most limit
 }
 
+// forGuests returns the guests' limit that goes with one for rooms, whose size has a band's share for rooms.
+func (l limit) forGuests(b band) guestLimit {
+	most := l
+	most.size *= b.most / b.rooms
+	return guestLimit{l.name, l, most}
+}
+
 // exceeded reports whether u is too much for a guest who may use that part of the margin.
 func (g *guestLimit) exceeded(u usage, margin float64) bool {
 	return (1-margin)*g.least.fill(u)+margin*g.most.fill(u) > 1
@@ -69,7 +75,7 @@ func (c *Controller) NodesChanged() {
 	}
 	present = append(present, where(registered, func(n *cell.Node) bool { return n.Far && n.State != ledger.Down })...)
 	pools, speed := poolsOf(present), speedsOf(registered, bestSpeed)
-	current := speedsOf(present, speedNow)
+	current, lasting := speedsOf(present, speedNow), speedsOf(present, guestSpeed)
 	size, plannedSize := sizesIn(pools, speed), sizesIn(poolsOf(registered), speed)
 	c.cpuSize = sizesIn(slices.DeleteFunc(slices.Clone(pools), func(p pool) bool { return p.link }), speed)
 
@@ -90,10 +96,12 @@ func (c *Controller) NodesChanged() {
 	c.roomLimits, c.guestLimits = c.capLimits(), nil
 	c.roomLimits = append(c.roomLimits, c.reconnectLimits(size, c.present)...)
 	for _, rooms := range c.reconnectLimits(plannedSize, func(role ledger.Role) []*cell.Node { return c.cell.NodesAt("", role) }) {
-		most := rooms
-		most.size *= reconnectBand.most / reconnectBand.rooms
-		c.guestLimits = append(c.guestLimits, guestLimit{rooms.name, rooms, most})
+		c.guestLimits = append(c.guestLimits, rooms.forGuests(reconnectBand))
 	}
+	for _, streams := range c.streamLimits(c.present(ledger.Control)) {
+		c.roomLimits = append(c.roomLimits, streams.least)
+	}
+	c.guestLimits = append(c.guestLimits, c.streamLimits(c.cell.Nodes(ledger.Control))...)
 	for _, p := range pools {
 		if p.nodes = where(p.nodes, func(n *cell.Node) bool { return !n.Far }); len(p.nodes) == 0 {
 			continue // See AdmitAtSite.
@@ -106,7 +114,7 @@ func (c *Controller) NodesChanged() {
 		rooms.reserve = reserve[p.nodes[0].Role]
 		if carriers := where(p.nodes, (*cell.Node).CarriesRooms); len(carriers) > 0 { // Guests add work only to these.
 			share := func(n *cell.Node) float64 { return size[n] / forGuests[n.Role] }
-			c.guestLimits = append(c.guestLimits, guestLimit{rooms.name, p.limit(speed, 0, share), p.limit(speed, 1, share)})
+			c.guestLimits = append(c.guestLimits, guestLimit{rooms.name, p.limit(lasting, 0, share), p.limit(lasting, 1, share)})
 			rooms.reserve = reserve[carriers[0].Role]
 		}
 		c.roomLimits = append(c.roomLimits, rooms)
@@ -178,11 +186,17 @@ func (c *Controller) syncLimit() []limit {
 	}
 	slices.SortFunc(stores, func(a, b *cell.Node) int { return cmp.Compare(a.Report.Throughput, b.Report.Throughput) })
 	l := limit{name: "store", size: cmp.Or(stores[len(stores)/2].Report.Throughput, unknown), reserve: noReserve(ledger.Store)}
-	if len(stores) > 1 {
+	left := len(stores) - 1
+	if left > 0 {
 		l.reserve = "any one store"
 	}
+	for _, zone := range groupBy(stores, zoneOf) {
+		if rest := len(stores) - len(zone); rest > 0 && rest < left {
+			left, l.reserve = rest, "any one zone"
+		}
+	}
 	l.shortage = "the stores' disks cannot sync more feeds; add stores, or use faster disks"
-	l.rates[feedBytes] = min(1, copies/max(1, float64(len(stores)-1)))
+	l.rates[feedBytes] = min(1, copies/max(1, float64(left)))
 	return []limit{l}
 }
 
@@ -193,7 +207,7 @@ func (c *Controller) surcharged(u usage) usage {
 	for _, n := range c.cell.Available(ledger.Relay) {
 		listeners, stock = listeners+n.Report.Listeners, stock+n.Report.StockListeners
 	}
-	u[relayCPU] += int64(tariff.StockSurcharge * float64(u[syntheticCPU]) * float64(stock) / float64(max(1, listeners)))
+	u[relayCPU] += int64(float64(u[stockCPU]) * float64(stock) / float64(max(1, listeners)))
 	return u
 }
 
@@ -214,7 +228,11 @@ func (c *Controller) measured() (u usage) {
 		u[edgeBytes] += n.Report.Egress
 	}
 	for _, n := range c.cell.Available(ledger.Control) {
-		u[controlCPU] += max(commitCPU*c.booked[commits], int64(1e6*min(n.Report.Busy, controlCores)))
+		busy := int64(1e6 * min(n.Report.Busy, controlCores))
+		if !n.API {
+			busy = max(busy, commitCPU*c.booked[commits])
+		}
+		u[controlCPU] += busy
 	}
 	return u
 }

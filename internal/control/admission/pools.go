@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
@@ -21,8 +22,9 @@ func (b band) at(margin float64) float64 { return b.rooms + margin*(b.most-b.roo
 
 var (
 	cpuBand = map[ledger.Role]band{
-		// A relay must stay on time with a quarter of its CPU taken away, while its rooms cost a tenth more than their price.
-		ledger.Relay: {0.54, tariff.RelayShare},
+		// A relay must stay on time with a quarter of its CPU taken away. The rest is for its fixed cost ([tariff.Gauge.Fixed]),
+		// or for the error of a benchmark, which includes that.
+		ledger.Relay: {tariff.RelayRoomShare, tariff.RelayShare},
 		// A viewer's buffer hides the delays of the other roles. A guest adds little to a mixer's work.
 		ledger.Mixer: {0.9, tariff.MixerShare},
 		ledger.Store: {0.85, 0.85},
@@ -46,9 +48,10 @@ type pool struct {
 // speeds gives the speed that counts for each relay and mixer, in rooms of six for each core.
 type speeds map[*cell.Node]float64
 
-// speedNow and bestSpeed go by a node's gauge, and by its benchmark until that has been read. See [tariff.Speed].
-func speedNow(n *cell.Node) float64  { return cmp.Or(n.Report.Speed.Now, n.Resources.RoomsPerCore) }
-func bestSpeed(n *cell.Node) float64 { return max(n.Report.Speed.Best, n.Resources.RoomsPerCore) }
+// These go by a node's gauge, and by its benchmark until that has been read. See [tariff.Speed].
+func speedNow(n *cell.Node) float64   { return cmp.Or(n.Report.Speed.Now, n.Resources.RoomsPerCore) }
+func bestSpeed(n *cell.Node) float64  { return max(n.Report.Speed.Best, n.Resources.RoomsPerCore) }
+func guestSpeed(n *cell.Node) float64 { return cmp.Or(n.Report.Speed.Guests, bestSpeed(n)) }
 
 // speedsOf gives all nodes of one role on one machine the median of their speeds, or the better of two. They
 // measured the same hardware, but a virtual machine's cores differ from minute to minute, so the best would promise too much.
@@ -169,27 +172,40 @@ func (s sizes) total(nodes []*cell.Node) (sum float64) {
 	return sum
 }
 
-// survivors returns the total size of one role's nodes after the worst loss of a node, a machine or a zone, and
-// describes that loss. No reserve can cover a loss that takes all the nodes, so those are left out.
+// survivors returns the total size of one role's nodes after the worst loss of a node, a machine or a zone, and describes that loss.
 func (s sizes) survivors(role ledger.Role, nodes []*cell.Node) (left float64, reserve string) {
 	all := s.total(nodes)
 	left, reserve = all, noReserve(role)
-	for _, domain := range []struct {
-		name string
-		of   func(*cell.Node) string
-	}{
-		{string(role), func(n *cell.Node) string { return n.Name }},
-		{"machine", (*cell.Node).Machine},
-		{"zone", func(n *cell.Node) string { return n.Zone }},
-	} {
-		for _, lost := range groupBy(nodes, domain.of) {
-			if rest := all - s.total(lost); len(lost) < len(nodes) && rest < left {
-				left, reserve = rest, "any one "+domain.name
-			}
+	for domain, lost := range losses(role, nodes) {
+		if rest := all - s.total(lost); rest < left {
+			left, reserve = rest, domain
 		}
 	}
 	return left, reserve
 }
+
+// losses yields each set of one role's nodes that fail together, with words for its kind.
+// No reserve can cover a loss that takes all the nodes, so those are left out.
+func losses(role ledger.Role, nodes []*cell.Node) iter.Seq2[string, []*cell.Node] {
+	return func(yield func(string, []*cell.Node) bool) {
+		for _, domain := range []struct {
+			name string
+			of   func(*cell.Node) string
+		}{
+			{string(role), func(n *cell.Node) string { return n.Name }},
+			{"machine", (*cell.Node).Machine},
+			{"zone", zoneOf},
+		} {
+			for _, lost := range groupBy(nodes, domain.of) {
+				if len(lost) < len(nodes) && !yield("any one "+domain.name, lost) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func zoneOf(n *cell.Node) string { return n.Zone }
 
 func noReserve(role ledger.Role) string { return fmt.Sprintf("none: there is no second %s", role) }
 

@@ -21,8 +21,8 @@ const (
 	storeCPU
 	edgeCPU
 	controlCPU
-	realCPU      // The part of mixerCPU that needs the real engine.
-	syntheticCPU // The part of relayCPU that is for synthetic rooms.
+	realCPU  // The part of mixerCPU that needs the real engine.
+	stockCPU // What would be added to relayCPU if all clients were stock clients.
 
 	// The traffic of all of a role's nodes in their busier direction, in bytes a second.
 	relayBytes
@@ -54,12 +54,10 @@ var roomOfSix = price(&room.Placement{}, 6)
 func price(p *room.Placement, speakers int) (u usage) {
 	t := tariff.Of(p)
 	relay, mixer := t.Relay(speakers), t.Mixer(speakers)
-	u[relayCPU], u[relayBytes] = relay.CPU, relay.Bytes
+	u[relayCPU], u[relayBytes], u[stockCPU] = relay.CPU, relay.Bytes, t.StockSurcharge(speakers)
 	u[mixerCPU], u[mixerBytes] = mixer.CPU, mixer.Bytes
 	if p.Engine == room.Real {
 		u[realCPU] = mixer.CPU
-	} else {
-		u[syntheticCPU] = relay.CPU
 	}
 	stores := t.Stores(speakers)
 	u[storeCPU], u[storeBytes] = stores.CPU, copies*stores.Bytes

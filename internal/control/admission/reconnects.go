@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"slices"
+
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node/tariff"
@@ -31,8 +33,19 @@ func (c *Controller) reconnectLimits(size sizes, nodes func(ledger.Role) []*cell
 	const tooMany = "more speakers could not all connect again within 3 s of a relay's death; "
 	return []limit{
 		on("relay", surviving*coresOf(relays), tooMany+"add relays"),
-		on("cores", coresOf(control), tooMany+"give the control nodes more cores"),
+		on("cores", offerCores(control, relays), tooMany+"give the control nodes more cores"),
 	}
+}
+
+// offerCores returns the cores that pass offers on, after the worst loss of a zone that has relays.
+func offerCores(control, relays []*cell.Node) float64 {
+	cores := coresOf(cell.Serving(control))
+	for _, lost := range groupBy(control, zoneOf) {
+		if len(lost) < len(control) && slices.ContainsFunc(relays, func(n *cell.Node) bool { return n.Zone == lost[0].Zone }) {
+			cores = min(cores, coresOf(cell.Serving(without(control, lost))))
+		}
+	}
+	return cores
 }
 
 // coresOf counts the cores of some nodes, and those that they share only once.

@@ -138,7 +138,7 @@ func (c *Controller) Nodes() []api.Node {
 				n.Fill = m.Fill(0)
 			}
 			n.Machine, n.Cores, n.LinkMbps, n.RoomsPerCore = m.Resources.Machine, m.Cores(), m.Resources.LinkMbps, speedNow(m)
-			n.Disk, n.Version = c.describeDisk(m), m.Version
+			n.Disk, n.Version, n.API = c.describeDisk(m), m.Version, m.API
 			nodes = append(nodes, n)
 		}
 	}

@@ -96,6 +96,9 @@ func (c *Cell) Close() { c.mu.Unlock() }
 // Rev returns the revision of the ledger up to which the cell holds every change.
 func (c *Cell) Rev() int64 { return c.rev }
 
+// ColdStart is [ledger.Mirror.ColdStart].
+func (c *Cell) ColdStart() int64 { return c.mirror.ColdStart() }
+
 // Events counts the events after which some room may have to move at once.
 func (c *Cell) Events() uint64 { return c.events }
 
@@ -169,11 +172,16 @@ func (c *Cell) Suspect(n *Node) bool {
 // IsWell reports whether a node is up and not suspect.
 func (c *Cell) IsWell(n *Node) bool { return n.IsUp() && !c.Suspect(n) }
 
+// Planners returns the control nodes that plan, and may be given work. API nodes only serve clients.
+func (c *Cell) Planners() []*Node {
+	return slices.DeleteFunc(c.Available(ledger.Control), func(n *Node) bool { return n.API })
+}
+
 // IsFirst reports whether a control node is the one that does the work that needs only one.
 // For a moment two may think so, which wastes a little work.
 func (c *Cell) IsFirst(name string) bool {
 	// One that has lost the ledger can do none of it, though its heartbeats may still go out.
-	up := slices.DeleteFunc(c.Available(ledger.Control), func(n *Node) bool { return n.Report.LedgerLost > ledger.MaxElection })
+	up := slices.DeleteFunc(c.Planners(), func(n *Node) bool { return n.Report.LedgerLost > ledger.MaxElection })
 	return len(up) == 0 || up[0].Name == name
 }
 

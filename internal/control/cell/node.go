@@ -73,6 +73,12 @@ func Available(nodes []*Node) []*Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return !n.TakesWork(anyUp) })
 }
 
+// Serving returns those of some control nodes that have the clients: the API nodes, or all if there are none.
+func Serving(control []*Node) []*Node {
+	anyAPI := slices.ContainsFunc(control, func(n *Node) bool { return n.API })
+	return slices.DeleteFunc(slices.Clone(control), func(n *Node) bool { return anyAPI && !n.API })
+}
+
 // Missing reports whether the node is down, or halfway there. Nodes that fail together are found
 // out one by one, and must not be given each other's rooms.
 func (n *Node) Missing() bool { return n.State == ledger.Down || n.Health.Overdue }

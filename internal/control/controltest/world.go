@@ -57,6 +57,10 @@ type Node struct {
 	Dead   bool
 	// Delay is how long its heartbeats take to arrive.
 	Delay time.Duration
+	// Lossy has its link lose one datagram in twenty.
+	Lossy bool
+
+	seq, sinceLoss uint64
 }
 
 // NewWorld starts a control node, three stores, and relays and mixers of one core.
@@ -163,7 +167,13 @@ func (w *World) Beat(f *Node) {
 	if m := w.Cell.Node(f.Name); m != nil && m.CarriesRooms() && w.Config.NodeRooms == 0 {
 		f.Report.Busy = 0.02 + float64(m.Load)/1e6
 	}
-	w.Health.Hear(w.Now, 0, heartbeat.Heartbeat{Node: f.Name, Run: f.Run, Sent: time.Duration(w.Now) - f.Delay, Report: f.Report})
+	if f.seq++; f.Lossy && f.sinceLoss == 0 {
+		f.seq++
+	}
+	if f.Lossy {
+		f.sinceLoss = (f.sinceLoss + 1) % 19
+	}
+	w.Health.Hear(w.Now, 0, heartbeat.Heartbeat{Node: f.Name, Run: f.Run, Sent: time.Duration(w.Now) - f.Delay, Seq: f.seq, Report: f.Report})
 }
 
 // Do runs a transaction.

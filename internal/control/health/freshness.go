@@ -12,8 +12,8 @@ import (
 const (
 	// staleAfter is how long a change that another control node has may take to arrive here.
 	staleAfter = 500 * time.Millisecond
-	// badDelay is the extra one-way delay at which a few TCP retransmissions would take that long.
-	badDelay = 100 * time.Millisecond
+	// unreadFor is the mean wait of heartbeats in its socket from which a control node counts as short of CPU.
+	unreadFor = 5 * time.Millisecond
 	// maxNews bounds the revisions that a monitor remembers. Only the oldest matters.
 	maxNews = 64
 )
@@ -32,7 +32,7 @@ func (m *Monitor) hasSpareCPU(t *track) bool {
 }
 
 // ShortOfCPU reports whether the control node that made a report is late with its work.
-func ShortOfCPU(r heartbeat.Report) bool { return r.Lateness >= maxDelay/2 }
+func ShortOfCPU(r heartbeat.Report) bool { return r.Lateness >= unreadFor }
 
 func (m *Monitor) noteNews(at clock.Time, from *track) {
 	if m.hasSpareCPU(from) && len(m.news) < maxNews && (len(m.news) == 0 || from.report.View.Rev > m.news[len(m.news)-1].rev) {
@@ -50,7 +50,7 @@ func (m *Monitor) Behind(now clock.Time, rev int64) bool {
 	stale := len(m.news) > 0 && now.Sub(m.news[0].at) > staleAfter
 	return slices.ContainsFunc(m.roles[ledger.Control], func(peer *track) bool {
 		return m.hasSpareCPU(peer) && (stale || m.most(func(t *track) bool {
-			return t.delay > badDelay && !slices.Contains(peer.report.View.Overdue, t.Name)
+			return t.delay > maxDelay && !slices.Contains(peer.report.View.Overdue, t.Name)
 		}))
 	})
 }
@@ -61,7 +61,7 @@ func (m *Monitor) Isolated(now clock.Time) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if now.Sub(m.arrived) > timeout(ledger.Control) {
-		return m.lateness < maxDelay/2 // On a starved node the heartbeats may only be unread.
+		return m.lateness < unreadFor // On a starved node the heartbeats may only be unread.
 	}
 	return slices.ContainsFunc(m.roles[ledger.Control], m.hasSpareCPU) || m.most(func(t *track) bool { return !t.fresh(m.now) })
 }

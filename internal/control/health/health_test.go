@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/heartbeat"
@@ -109,8 +108,8 @@ func (r *rig) send(i int, n ledger.Node) {
 		report.LedgerLost = time.Second
 	}
 	h := heartbeat.Heartbeat{Node: n.Name, Run: n.Run, Sent: time.Duration(r.now), Report: report}
-	for range map[bool]int{false: 1, true: heartbeat.RelayCopies}[n.Role == ledger.Relay] {
-		if h.Sent++; n.Role == ledger.Relay {
+	for range heartbeat.Copies(n.Role) {
+		if h.Sent++; heartbeat.Copies(n.Role) > 1 {
 			r.seqs[n.Name]++
 			h.Seq = r.seqs[n.Name]
 		}
@@ -235,13 +234,13 @@ func TestInAPartitionThatSparesTheLedgerOnlyTheLargerSideAccuses(t *testing.T) {
 func TestAStateImprovesOnlyAfterASteadyRecovery(t *testing.T) {
 	r := newRig(t, 3, 3, 3)
 	r.delay(lost, "mixer-0", "")
-	r.delay(40*ms, "relay-0", "")
+	r.delay(200*ms, "relay-0", "")
 	r.want(time.Second, "mixer-0 down", "relay-0 degraded")
 	for range 5 {
 		r.delay(0, "", "")
 		r.want(Recovery - time.Second)
 		r.delay(lost, "mixer-0", "")
-		r.delay(40*ms, "relay-0", "")
+		r.delay(200*ms, "relay-0", "")
 		r.want(time.Second)
 	}
 	r.delay(0, "", "")
@@ -250,7 +249,7 @@ func TestAStateImprovesOnlyAfterASteadyRecovery(t *testing.T) {
 
 func TestAPathThatStaysLongerBecomesNormal(t *testing.T) {
 	r := newRig(t, 3, 3, 3)
-	r.delay(20*ms, "relay-0", "")
+	r.delay(110*ms, "relay-0", "")
 	r.want(30*time.Second, "relay-0 degraded")
 	r.want(30*time.Second, "relay-0 up")
 }
@@ -356,7 +355,7 @@ func TestAMixerIsNotDegradedForTheWorkOfCommittingItsBacklog(t *testing.T) {
 	r := newRig(t, 3, 3, 3)
 	*r.reports["mixer-0"] = heartbeat.Report{Backlog: true, Lateness: time.Second}
 	r.reports["mixer-1"].Backlog = true
-	r.delay(100*ms, "mixer-0", "")
+	r.delay(200*ms, "mixer-0", "")
 	r.want(time.Second)
 	*r.reports["mixer-1"] = heartbeat.Report{SaveLatency: 5 * ms} // It has finished first.
 	r.want(15 * time.Second)
@@ -453,29 +452,5 @@ func TestARelayWhoseLinkOnlyLosesPacketsIsFoundInTime(t *testing.T) {
 			}
 			r.want(test.within, test.want...)
 		}
-	}
-}
-
-func TestAHostThatStealsExcusesAShortDelayOfHeartbeatsButNoLongOne(t *testing.T) {
-	r := newRig(t, 6, 3, 3)
-	r.reports["relay-0"].Steal, r.reports["relay-1"].Steal = 40, 40
-	r.pass(time.Second)
-	r.delay(40*ms, "relay-0", "control")
-	r.want(5 * time.Second)
-	r.delay(150*ms, "relay-1", "control")
-	r.want(1500*ms, "relay-1 degraded")
-	r.reports["relay-0"].Steal = 5
-	r.want(time.Second, "relay-0 degraded")
-}
-
-func TestARelayKeepsItsRoomsWhileItsHostStealsOneCoreOfMany(t *testing.T) {
-	bug := knownbug.Expect(t, "A relay under light steal can be evacuated though it works")
-	r := newRig(t, 6, 3, 3)
-	r.reports["relay-0"].Steal = 5
-	r.delay(15*ms, "relay-0", "control")
-	if r.pass(2 * time.Second); slices.Equal(r.changes, []string{"relay-0 degraded"}) {
-		bug.Errorf("it was degraded for heartbeats that were 15 ms late")
-	} else if len(r.changes) > 0 {
-		t.Errorf("the changes were %q", r.changes)
 	}
 }

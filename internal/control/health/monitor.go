@@ -53,6 +53,7 @@ type track struct {
 	// offset between the two clocks plus the usual one-way delay. delay is the last one's excess over that.
 	transit, delay time.Duration
 	loss           lossMeter
+	lossy          bool // A datagram was lost about when the present delay began, or since.
 
 	afterOutage   bool                     // see observeBacklogs
 	troubledUntil map[int]time.Duration    // by signal; see observeSignal
@@ -106,7 +107,7 @@ func (m *Monitor) Hear(now clock.Time, waited time.Duration, h heartbeat.Heartbe
 		t.transit = min(transit, t.transit+(h.Sent-t.sent)/maxDrift)
 	}
 	t.heard, t.at, t.sent, t.report, t.delay = true, m.now, h.Sent, h.Report, transit-t.transit
-	t.arrived = arrived
+	t.arrived, t.lossy = arrived, t.delay > maxLossyDelay/2 && (t.lossy || t.loss.share() > 0)
 	m.noteNews(arrived, t)
 	t.noteSilentPeers(m.now)
 	// The hysteresis must see the reports even while the planner waits for the ledger.
@@ -241,7 +242,7 @@ func (m *Monitor) Report(now clock.Time, rev int64) heartbeat.Report {
 	}
 	report.View = &heartbeat.View{Rev: rev}
 	for t := range m.all {
-		if t.Name != m.self && (t.overdue(m.now) || t.delay > maxDelay/2 || t.loss.share() > maxLoss/2) {
+		if t.Name != m.self && (t.overdue(m.now) || t.delay > maxLossyDelay/2 || t.loss.share() > maxLoss/2) {
 			report.View.Overdue = append(report.View.Overdue, t.Name)
 		}
 	}

@@ -19,25 +19,28 @@ const massSilence = 1500 * time.Millisecond
 
 // The limits of the signals.
 const (
-	// maxDelay is how much longer than usual a heartbeat may take. More means a bad path, or a queue on a narrow link.
-	maxDelay = 10 * time.Millisecond
-	// On a machine whose host steals over maxSteal percent, packets wait for a core as the node's own work does. Their delay
-	// then says nothing of the path, and has the limit of that work, maxRelayLateness.
-	maxSteal = 10
+	// maxDelay is how much longer than usual a heartbeat may take. The node's media waits in the same queue.
+	maxDelay = heartbeat.LatePacket
+	// maxLossyDelay is that limit on a link that also loses datagrams. TCP needs a round trip to repair each loss, so the trunks
+	// then fall behind by seconds. A host that steals CPU delays heartbeats too, but loses none.
+	maxLossyDelay = maxDelay / 5
+	// maxLatePercent of a relay's packets may leave late. With mostlyLatePercent, that is severe.
+	maxLatePercent, mostlyLatePercent = 5, 33
 	// maxLoss is the share of a relay's heartbeats that may be lost. From about there TCP stalls its trunks for seconds.
 	maxLoss = 0.12
-	// maxRelayLateness is where a relay withholds some room's video for 300 ms to keep audio flowing.
-	maxRelayLateness = 100 * time.Millisecond
 	// maxWakeDelay is how late an idle node wakes, on average, if another process takes half of every 20 ms.
 	maxWakeDelay = 3 * time.Millisecond
 	// maxFeedDelay bounds each wait that holds a feed up. It leaves half of a viewer's buffer for moving the room.
 	maxFeedDelay = 600 * time.Millisecond
+	// severeLevel is the multiple of its limit from which a signal is severe, unless it has a rule of its own. A feed that
+	// falls behind at two thirds of real time gets there within the confirmation, so its rooms leave no later for that.
+	severeLevel = 1.5
 )
 
 // Late reports whether a relay or a mixer says that its own work waits too long.
 func Late(role ledger.Role, report *heartbeat.Report) bool {
 	if role == ledger.Relay {
-		return report.Lateness > maxRelayLateness
+		return report.Lateness > heartbeat.LatePacket
 	}
 	return max(report.Lateness, report.SaveLatency) > maxFeedDelay
 }
@@ -48,6 +51,11 @@ type signal struct {
 	symptom string
 	// level returns the measure as a share of its limit, or false if the node has none.
 	level func(*survey, *track) (float64, bool)
+	// severe reports whether a node that is over the limit does so much harm that all its rooms should leave at once.
+	// If it is nil, that is always so.
+	severe func(t *track, level float64) bool
+	// slight says that the signal is never severe, and that a node which shares it with most others is still given work.
+	slight bool
 	// cutOff says that a node over the limit cannot do its work at all.
 	cutOff bool
 	// wavers says that a cause common to all nodes raises the signal now on one and now on another.
@@ -63,16 +71,28 @@ var signals = []signal{
 	{role: ledger.Mixer, symptom: "it reaches too few stores", level: (*survey).storesLost, cutOff: true},
 	{role: ledger.Mixer, symptom: "its trunks from the relays are silent or delayed", level: (*survey).trunksLost, cutOff: true},
 	{role: ledger.Mixer, symptom: "it cannot reach the ledger", level: (*survey).ledgerLost, cutOff: true, wavers: true},
-	{role: ledger.Mixer, symptom: "its network delays its heartbeats", level: (*survey).delay},
+	{role: ledger.Mixer, symptom: "its network is slow and loses packets", level: (*survey).lossyDelay},
+	{role: ledger.Mixer, symptom: "its network delays its heartbeats", level: (*survey).delay, severe: farOver},
 	{role: ledger.Mixer, symptom: "its link is too narrow for its trunks", level: (*survey).trunkQueued, wavers: true, needsCPU: true},
-	{role: ledger.Mixer, symptom: "it cuts its parts late", level: (*survey).lateness, wavers: true, ofCPU: true},
-	{role: ledger.Mixer, symptom: "its packs take long to save", level: (*survey).saveLatency, wavers: true, needsCPU: true},
+	{role: ledger.Mixer, symptom: "it cuts its parts late", level: (*survey).lateness, severe: farOver, wavers: true, ofCPU: true},
+	{role: ledger.Mixer, symptom: "its packs take long to save", level: (*survey).saveLatency, severe: farOver, wavers: true, needsCPU: true},
 	{role: ledger.Relay, symptom: "it cannot reach the ledger", level: (*survey).ledgerLost, cutOff: true, wavers: true},
 	{role: ledger.Relay, symptom: "its trunks to another region are silent", level: (*survey).farLinksLost},
-	{role: ledger.Relay, symptom: "its network delays its heartbeats", level: (*survey).delay},
+	{role: ledger.Relay, symptom: "its network is slow and loses packets", level: (*survey).lossyDelay},
+	{role: ledger.Relay, symptom: "its network delays its heartbeats", level: (*survey).delay, severe: farOver},
 	{role: ledger.Relay, symptom: "its network loses its heartbeats", level: (*survey).loss},
-	{role: ledger.Relay, symptom: "its loops run late", level: (*survey).lateness, wavers: true, ofCPU: true},
+	{role: ledger.Relay, symptom: "its loops run late", level: (*survey).lateness, severe: mostlyLate, wavers: true, ofCPU: true},
 	{role: ledger.Relay, symptom: "its trunks to most mixers are silent or delayed", level: (*survey).trunksLate, wavers: true},
+	{role: ledger.Relay, symptom: "some packets leave late", level: (*survey).latePackets, slight: true, wavers: true, ofCPU: true},
+}
+
+func farOver(_ *track, level float64) bool { return level > severeLevel }
+
+func mostlyLate(relay *track, level float64) bool {
+	if percent := relay.report.LatePercent; percent != nil {
+		return *percent >= mostlyLatePercent
+	}
+	return farOver(relay, level)
 }
 
 func share(d, limit time.Duration) float64 { return float64(d) / float64(limit) }
@@ -108,7 +128,7 @@ func observe(now time.Duration, self string, roles map[ledger.Role][]*track) {
 	}
 	s.peers = slices.DeleteFunc(slices.Clone(s.current[ledger.Control]), func(t *track) bool { return t.Name == self || t.report.View == nil })
 	s.undiscovered = slices.ContainsFunc(roles[ledger.Control], func(t *track) bool { return t.answers && t.awaited() })
-	if len(s.peers) == 0 && s.observeAlone(self) {
+	if s.observeCutOff(self) || len(s.peers) == 0 && s.observeAlone(self) {
 		return
 	}
 	for _, tracks := range roles {
@@ -158,7 +178,7 @@ func (s *survey) observeSilence(self string, tracks []*track) {
 		missed := t.Name != self && t.overdue(s.now)
 		excused := s.undiscovered && t.awaited()
 		t.observed = observation{overdue: missed && !excused && s.agreed(t), backlog: t.report.Backlog}
-		t.observed.starved = t.report.WakeDelay > maxWakeDelay && t.report.Busy < max(1, t.Resources.Cores)/3
+		t.observed.starved = s.starved(t)
 		t.observed.unknown = t.Name == self || !t.fresh(s.now) && !t.observed.overdue
 		if t.State == ledger.Down {
 			continue
@@ -176,6 +196,12 @@ func (s *survey) observeSilence(self string, tracks []*track) {
 		}
 		t.observed.silent = t.observed.overdue && (t.State == ledger.Down || t.silence(s.now) > limit)
 	}
+}
+
+// starved reports whether a node wakes late although it is nearly idle, and much later than another of its role.
+func (s *survey) starved(t *track) bool {
+	prompt := func(other *track) bool { return 2*other.report.WakeDelay < t.report.WakeDelay }
+	return t.report.WakeDelay > maxWakeDelay && t.report.Busy < max(1, t.Resources.Cores)/3 && slices.ContainsFunc(s.current[t.Role], prompt)
 }
 
 // observeBacklogs finds the mixers whose backlogs come from an outage: at some time since one began, no other
@@ -223,9 +249,11 @@ func (s *survey) observeSignal(i int, sig signal) {
 		// Moving rooms between nodes on the same cores would free no CPU.
 		lacksCPU := sig.ofCPU || sig.needsCPU && t.report.Lateness > maxFeedDelay
 		better := slices.DeleteFunc(slices.Clone(low), func(other *track) bool { return lacksCPU && sameCores(t.Resources, other.Resources) })
+		level, _ := sig.level(s, t)
+		blamed, severe := 2*len(better) >= max(1, others), !sig.slight && (sig.severe == nil || sig.severe(t, level))
 		o := &t.observed
-		if o.strained = true; o.symptom == "" && 2*len(better) >= max(1, others) {
-			o.symptom, o.cutOff, o.ofCPU = sig.symptom, sig.cutOff, sig.ofCPU
+		if o.strained = o.strained || blamed || !sig.slight; blamed && (o.symptom == "" || severe && !o.severe) {
+			o.symptom, o.severe, o.cutOff, o.ofCPU = sig.symptom, severe, sig.cutOff, sig.ofCPU
 			o.doubtful = slices.ContainsFunc(s.roles[sig.role], func(other *track) bool { return other != t && s.now < other.troubledUntil[i] })
 		}
 	}
@@ -237,9 +265,16 @@ func sameCores(a, b machine.Resources) bool {
 
 func (*survey) lateness(t *track) (float64, bool) {
 	if t.Role == ledger.Relay {
-		return share(t.report.Lateness, maxRelayLateness), true
+		return share(t.report.Lateness, heartbeat.LatePacket), true
 	}
 	return share(t.report.Lateness, maxFeedDelay), true
+}
+
+func (*survey) latePackets(relay *track) (float64, bool) {
+	if percent := relay.report.LatePercent; percent != nil {
+		return float64(*percent) / maxLatePercent, true
+	}
+	return share(relay.report.Lateness, heartbeat.LatePacket), true
 }
 
 func (*survey) saveLatency(mixer *track) (float64, bool) {
@@ -255,10 +290,14 @@ func (s *survey) delay(t *track) (float64, bool) {
 	if t.delay > maxDelay/2 && !s.agreed(t) {
 		return 0, true // The delay is on this observer's side.
 	}
-	if t.report.Steal > maxSteal || t.Far { // A path between regions has queues of its own, which the relay's speakers do not meet.
-		return share(t.delay, maxRelayLateness), true
-	}
 	return share(t.delay, maxDelay), true
+}
+
+func (s *survey) lossyDelay(t *track) (float64, bool) {
+	if !t.lossy || !s.agreed(t) || t.Far { // A path between regions has queues and losses of its own.
+		return 0, true
+	}
+	return share(t.delay, maxLossyDelay), true
 }
 
 func (s *survey) loss(t *track) (float64, bool) {
@@ -271,17 +310,20 @@ func (s *survey) loss(t *track) (float64, bool) {
 // storesLost finds a mixer that reaches fewer stores than a pack needs, although enough are alive.
 // A mixer notices a store's death before that store is overdue here, so the test for life is stricter.
 func (s *survey) storesLost(mixer *track) (float64, bool) {
-	var reached, alive int
+	if len(mixer.report.Unreachable) == 0 {
+		return over(false), true
+	}
+	var listed, reached, alive []ledger.Node
 	for _, store := range s.roles[ledger.Store] {
-		if !slices.Contains(mixer.report.Unreachable, store.Name) {
-			reached++
+		if listed = append(listed, store.Node); !slices.Contains(mixer.report.Unreachable, store.Name) {
+			reached = append(reached, store.Node)
 		}
 		if store.heard && store.silence(s.now) < heartbeat.Interval(ledger.Store)*3/2 {
-			alive++
+			alive = append(alive, store.Node)
 		}
 	}
-	need := min(2, len(s.roles[ledger.Store]))
-	return over(reached < need && alive >= need), true
+	quorum := ledger.QuorumOf(listed)
+	return over(!quorum.MetBy(reached) && quorum.MetBy(alive)), true
 }
 
 // trunksLost finds a mixer that cannot reach two live relays, or the only one. One lost relay is usually covered by each room's other
@@ -304,6 +346,9 @@ func (s *survey) trunksLost(mixer *track) (float64, bool) {
 // help then, as its packets would come over the same link. If other mixers share the delay, the level is 1, which blames nobody.
 func (s *survey) trunkQueued(mixer *track) (level float64, _ bool) {
 	for _, relay := range mixer.report.Delayed {
+		if slices.ContainsFunc(s.roles[ledger.Relay], func(t *track) bool { return t.Name == relay && t.State == ledger.Degraded }) {
+			continue // A bad link at the relay stalls now one of its trunks and now another.
+		}
 		if !slices.ContainsFunc(s.current[ledger.Mixer], func(other *track) bool {
 			return other != mixer && (slices.Contains(other.report.Delayed, relay) || slices.Contains(other.report.Unreachable, relay))
 		}) {

@@ -16,14 +16,15 @@ import (
 )
 
 const (
-	// confirmation is how long a symptom must last before a node is degraded. It spans three of
+	// confirmation is how long a severe symptom must last before a node is degraded. It spans three of
 	// a relay's heartbeats, and the time between two mixers' finding the same new leader.
 	confirmation = 450 * time.Millisecond
-	// Recovery is how long a node must look better than its state before that is changed.
+	// Recovery is how long a node must look better than its state before that is changed. A symptom that is not severe
+	// must last as long, since most of those pass within seconds, and moving rooms is work too.
 	Recovery = 3 * time.Second
-	// A symptom may go only because the node's rooms have. So the recovery doubles each time that a node
-	// is degraded again within relapseMemory, up to that long.
-	relapseMemory = time.Minute
+	// RelapseMemory is how long a degradation is held against a node, since a symptom may go only because the node's rooms have.
+	// The recovery doubles each time that the node is degraded again within that time, up to that long.
+	RelapseMemory = time.Minute
 	// BacklogGrace is how long a mixer may be cut off while it has a backlog, which another would have to
 	// compose again. After an outage the mixers find the ledger and the stores again one by one.
 	BacklogGrace = 4 * time.Second
@@ -39,10 +40,10 @@ type observation struct {
 	overdue, silent bool
 	// strained says that one of its signals is over the limit.
 	strained bool
-	// symptom names such a signal if it is low on the others of the node's role, and cutOff
-	// says that the node cannot do its work at all.
-	symptom string
-	cutOff  bool
+	// symptom names such a signal if it is low on the others of the node's role. severe says that it harms most of the node's
+	// rooms, and cutOff that the node cannot do its work at all.
+	symptom        string
+	severe, cutOff bool
 	// ofCPU says that the symptom is a lack of CPU. starved says that the node wakes late although it
 	// is nearly idle, which still shows when its rooms have left.
 	ofCPU, starved bool
@@ -62,8 +63,11 @@ type Status struct {
 	Silent, Overdue bool
 	// Strained says that one of its signals is over the limit, even if that is true of every node.
 	Strained bool
-	// Impaired says that it is degraded and still shows the symptom, so its rooms should leave.
+	// Impaired says that it is degraded and still shows a severe symptom, so all its rooms should leave.
 	Impaired bool
+	// Overloaded says that it is degraded and still shows a symptom that is severe or has lasted. Even a cut may come from
+	// its load, since a link that is full loses its connections.
+	Overloaded bool
 
 	// trend is +1 while the node looks worse than its recorded state, and -1 while it looks
 	// better. since is when that began.
@@ -74,6 +78,9 @@ type Status struct {
 	// symptom is the last observation's, and symptomSince when that began.
 	symptom      string
 	symptomSince time.Duration
+	// harm grows while it has a symptom and shrinks while it has none, so a symptom that comes and goes lasts too if it is
+	// there for most of the time. decidedAt is the time of the last decision.
+	harm, decidedAt time.Duration
 	// ofCPU says that its last symptom was a lack of CPU.
 	ofCPU bool
 	// holdDown is the recovery from the latest degradation, which last showed at degradedAt.
@@ -94,6 +101,13 @@ func decide(last Status, recorded ledger.State, o observation, now time.Duration
 	if o.symptom != last.symptom {
 		s.symptom, s.symptomSince = o.symptom, now
 	}
+
+	elapsed := min(now-last.decidedAt, confirmation) // The first decision has none before it.
+	if s.decidedAt = now; o.symptom == "" {
+		elapsed = -elapsed
+	}
+	s.harm = min(max(0, s.harm+elapsed), 2*Recovery)
+	lasting := s.harm >= Recovery
 
 	looks := ledger.Up
 	switch {
@@ -116,12 +130,13 @@ func decide(last Status, recorded ledger.State, o observation, now time.Duration
 	} else if s.trend < 0 {
 		patience = Recovery
 	}
-	if now-s.since >= patience {
+	if now-s.since >= patience || s.trend > 0 && lasting && !o.severe && !o.afterOutage {
 		s.State = looks
 	}
 	// A mixer that was degraded before or during an outage must not lose its backlog any sooner for that.
 	stillDegraded := recorded == ledger.Degraded && looks == ledger.Degraded && o.symptom != ""
-	s.Impaired = stillDegraded && (!o.afterOutage || now-s.symptomSince >= patience)
+	harmful := stillDegraded && (!o.afterOutage || now-s.symptomSince >= patience)
+	s.Impaired, s.Overloaded = harmful && o.severe, harmful && (o.severe || lasting)
 	return s
 }
 
@@ -134,7 +149,7 @@ func (o observation) confirmation() time.Duration {
 		return BacklogGrace
 	case o.afterOutage:
 		return feed.MaxBacklog // Committing a backlog may fill a mixer's link, and one that takes longer than this can follow its rooms.
-	case o.doubtful:
+	case o.doubtful, !o.severe:
 		return Recovery
 	}
 	return confirmation
@@ -145,8 +160,8 @@ func holdDown(last Status, now time.Duration) time.Duration {
 	switch {
 	case last.recorded == ledger.Degraded:
 		return last.holdDown
-	case now-last.degradedAt < relapseMemory:
-		return min(max(Recovery, 2*last.holdDown), relapseMemory)
+	case now-last.degradedAt < RelapseMemory:
+		return min(max(Recovery, 2*last.holdDown), RelapseMemory)
 	}
 	return Recovery
 }

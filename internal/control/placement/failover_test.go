@@ -15,9 +15,11 @@ import (
 
 const ms = time.Millisecond
 
-func slowNetwork(n *Node) { n.Delay = 40 * ms }
+// slowNetwork is the link of scenarios/extra/degraded.yaml.
+func slowNetwork(n *Node) { n.Delay, n.Lossy = 40*ms, true }
 
 func heal(n *Node) {
+	n.Lossy = false
 	n.Delay, n.Report.Lateness, n.Report.SaveLatency, n.Report.LedgerLost = 0, 0, 5*ms, 0
 }
 

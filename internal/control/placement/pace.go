@@ -1,9 +1,11 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/control/health"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node/tariff"
 	"kiteline.dev/kiteline/internal/room"
@@ -49,7 +51,7 @@ func (s *sweep) pacedShare(n *cell.Node) float64 { return min(s.coreShare(n), pa
 // control about half as much. So beyond pacedCores each, the relays together count for no more cores than control has.
 func (s *sweep) urgentShare(relay *cell.Node) float64 {
 	var control float64
-	for _, n := range s.cell.Available(ledger.Control) {
+	for _, n := range cell.Serving(s.cell.Available(ledger.Control)) {
 		control += s.coreShare(n)
 	}
 	relays := float64(max(1, len(s.cell.Available(ledger.Relay))))
@@ -110,13 +112,46 @@ func (s *sweep) refill() {
 	}
 }
 
-// spend reports whether a node can be given a room now, and takes the token for that. n may be nil.
+// spend reports whether a node can be given a room now, and takes the tokens for that. n may be nil.
+// A move costs more than one token while there is little headroom for it, so the next must wait longer.
 func (s *sweep) spend(n *cell.Node) bool {
-	if n == nil || !s.cell.IsWell(n) || s.tokens[n.Name] < 1 {
+	if !s.hasToken(n) {
 		return false
 	}
-	s.tokens[n.Name]--
+	s.tokens[n.Name] -= min(1/s.headroom(n), s.handoverRate(n)/fewestHandovers)
 	return true
+}
+
+func (s *sweep) hasToken(n *cell.Node) bool {
+	return n != nil && s.cell.IsWell(n) && s.tokens[n.Name] >= 1
+}
+
+// headroom returns the least [health.Headroom] of the nodes on which a move to one node puts load. Those are that node, the relays
+// and mixers on the same cores, and for a relay the control nodes, which pass on its new speakers' offers.
+func (s *sweep) headroom(to *cell.Node) float64 {
+	if known, ok := s.headrooms[to]; ok {
+		return known
+	}
+	least := 1.0
+	for _, n := range slices.Concat(s.cell.Nodes(ledger.Relay), s.cell.Nodes(ledger.Mixer)) {
+		if n == to || n.IsUp() && !n.Missing() && n.CoreSet() == to.CoreSet() {
+			least = min(least, health.Headroom(n.Role, &n.Report))
+		}
+	}
+	if to.Role == ledger.Relay {
+		var controls []float64
+		for _, n := range cell.Serving(s.cell.Available(ledger.Control)) {
+			controls = append(controls, health.Headroom(n.Role, &n.Report))
+		}
+		if slices.Sort(controls); len(controls) > 0 { // The median counts, since speakers leave a single control node that is slow.
+			least = min(least, controls[len(controls)/2])
+		}
+	}
+	if s.headrooms == nil {
+		s.headrooms = map[*cell.Node]float64{}
+	}
+	s.headrooms[to] = least
+	return least
 }
 
 // connectRate returns how many connections a second a relay should be sent. Speakers who have no other
@@ -139,7 +174,12 @@ func (s *sweep) fillStandby(r *cell.Room) bool {
 	}
 	rate := s.idleRate(to)
 	if rate <= roomSpeakers*s.handoverRate(to) {
-		return s.settled(r, room.MoveTime) && s.moveStandby(r, to)
+		if !s.settled(r, room.MoveTime) || !s.hasToken(to) {
+			return false
+		}
+		s.tokens[to.Name]-- // A room with one relay cannot wait for headroom.
+		r.Placement.Standby = assignment(to, r.Placement.Version)
+		return true
 	}
 	if s.filled == nil {
 		s.filled = map[string]int{}

@@ -27,7 +27,7 @@ const (
 
 // A Planner records the nodes' states in the ledger, and keeps every room on nodes that are up.
 //
-// Every control node runs one, and all of them act on a failure at once: each write
+// Every member of the ledger runs one, and all of them act on a failure at once: each write
 // is a compare-and-swap, so the first wins and none has to be elected. What can
 // wait is left to the first control node that is up, which keeps its pace.
 type Planner struct {
@@ -44,6 +44,11 @@ type Planner struct {
 	pruned int    // The first of the rooms whose sources the next sweep may prune.
 	ended  map[room.ID]ending
 
+	// movedAt is when the last step that moved rooms began, until the next step has seen how long that took.
+	// No room is rebalanced before calmAt. See noteLedgersPace.
+	movedAt, calmAt clock.Time
+
+	overloads overloads
 	downSince map[uint64]clock.Time // When this planner first saw each disposable node down, by its run.
 }
 
@@ -87,14 +92,18 @@ const (
 // NewPlanner returns the planner of the control node called self. With a webhook, an ended
 // room is kept until that has been told of its end.
 func NewPlanner(c *cell.Cell, self string, webhook bool) *Planner {
-	return &Planner{cell: c, self: self, webhook: webhook, tokens: map[string]float64{}}
+	return &Planner{cell: c, self: self, webhook: webhook, tokens: map[string]float64{}, overloads: overloads{}}
 }
 
 // Step does whatever is due, and returns what took effect. A call with nothing
 // due costs a walk over the nodes; how often it is made adds to every takeover.
 // After an error, the next call plans afresh.
 func (p *Planner) Step(ctx context.Context, kv ledger.KV, now clock.Time) ([]Action, error) {
+	p.noteLedgersPace(now)
 	plan, retirements := p.plan(now)
+	if len(plan) > 0 {
+		p.movedAt = now
+	}
 	prunable := p.prunable(now, plan)
 	var done []Action
 	for batch := range slices.Chunk(plan, ledger.RoomsPerTxn) {
@@ -109,6 +118,15 @@ func (p *Planner) Step(ctx context.Context, kv ledger.KV, now clock.Time) ([]Act
 	}
 	retired, err := p.retire(ctx, kv, now, retirements)
 	return append(done, retired...), errors.Join(err, p.prune(ctx, kv, prunable))
+}
+
+// noteLedgersPace puts off rebalancing for ten times as long as the ledger took over the last moves, if that was over a sweep's
+// interval. A move holds the room's feed for several transactions in a row. The bound is for a clock that has stepped.
+func (p *Planner) noteLedgersPace(now clock.Time) {
+	if took := now.Sub(p.movedAt); p.movedAt != 0 && took > sweepInterval {
+		p.calmAt = now.Add(10 * took)
+	}
+	p.movedAt, p.calmAt = 0, min(p.calmAt, now.Add(formerPrimaryTime))
 }
 
 func (p *Planner) carryOut(ctx context.Context, kv ledger.KV, actions []Action) (done []Action, _ error) {
@@ -150,7 +168,8 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Action) {
 	}
 	p.events = c.Events()
 	p.began = cmp.Or(p.began, now)
-	s := sweep{cell: c, now: now, began: p.began, tokens: p.tokens, moved: map[room.ID]bool{}}
+	p.overloads.note(c, now)
+	s := sweep{cell: c, now: now, began: p.began, tokens: p.tokens, overloads: p.overloads, moved: map[room.ID]bool{}}
 	s.pass(FailedOver, c.Rooms(), s.failOver)
 	s.actions = p.fromOwnShare(s.actions)
 	if len(s.actions) == 0 {
@@ -164,9 +183,12 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Action) {
 		return s.actions, nil
 	}
 	s.refill()
+	if len(p.overloads) > 0 {
+		s.pass(Evacuated, c.Rooms(), s.relieve)
+	}
 	s.pass(Reconciled, c.Rooms(), s.reconcile)
 	// A move holds the room's feed for several transactions, which is long on a starved ledger.
-	if self := c.Node(p.self); len(s.actions) == 0 && (self == nil || !health.ShortOfCPU(self.Report)) {
+	if self := c.Node(p.self); len(s.actions) == 0 && now >= p.calmAt && (self == nil || !health.ShortOfCPU(self.Report)) {
 		s.rebalance(p.window)
 	}
 	return append(s.actions, p.departures(now)...), p.retirements(now)
@@ -175,7 +197,7 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Action) {
 // fromOwnShare turns a plan that every control node has made, so that each begins at a
 // different part of it.
 func (p *Planner) fromOwnShare(actions []Action) []Action {
-	up := p.cell.Available(ledger.Control)
+	up := p.cell.Planners()
 	rank := slices.IndexFunc(up, func(n *cell.Node) bool { return n.Name == p.self })
 	start := max(0, rank) * len(actions) / max(1, len(up))
 	return slices.Concat(actions[start:], actions[:start])

@@ -59,7 +59,7 @@ func (s *sweep) rebalanceRoom(r *cell.Room) bool {
 	if primary == nil || r.Placement.HandingOver() || isSoleRelay(primary, r) { // An encoder would not follow.
 		return false
 	}
-	if to := s.betterAtSite(r, primary); to != nil {
+	if to := s.betterAtSite(r, primary); to != nil && s.mayGrow(to, r) {
 		return s.handOver(r, to)
 	}
 	if !mayLeave(r, primary) {
@@ -105,7 +105,8 @@ func (s *sweep) rebalanceStandby(r *cell.Room) bool {
 // too full ever to catch up, so such a node gives rooms to any where they fit.
 func (s *sweep) worthMoving(r *cell.Room, from, to *cell.Node) bool {
 	weight := s.cell.Capacity.Weight(r, from.Role)
-	return from.Fill(from.Pending) > from.MaxFill && to.Fill(to.Pending+weight) <= 1 || evens(from, 0, to, 0, weight)
+	overfull := from.Fill(from.Pending) > from.MaxFill && to.Fill(to.Pending+weight) <= 1
+	return (overfull || evens(from, 0, to, 0, weight)) && s.mayGrow(to, r)
 }
 
 // evens reports whether moving a room of some weight would even out two nodes: they must be uneven now, and the move must not

@@ -114,3 +114,21 @@ func TestEveningOutTheLoadLeavesNoRoomWithBothRelaysInOneZone(t *testing.T) {
 		t.Errorf("the relays carry %v rooms", rooms)
 	}
 }
+
+func TestNoRoomIsRebalancedJustAfterTheLedgerWasSlowOverAMove(t *testing.T) {
+	w := controltest.NewWorld(t, controltest.Config{}, 2, 1)
+	w.Open(100, controltest.Pairs)
+	w.Pass(5 * time.Second)
+	w.Start(ledger.Mixer, 1, "z1")
+	for w.Actions[placement.Rebalanced] == 0 {
+		w.Pass(controltest.PlanInterval)
+	}
+	moved := w.Actions[placement.Rebalanced]
+	w.Now = w.Now.Add(400 * time.Millisecond) // The step that made those moves has taken this long.
+	if w.Pass(3 * time.Second); w.Actions[placement.Rebalanced] != moved {
+		t.Errorf("%d more rooms are moved on a slow ledger", w.Actions[placement.Rebalanced]-moved)
+	}
+	if w.Pass(3 * time.Second); w.Actions[placement.Rebalanced] == moved {
+		t.Errorf("no room is moved after the first %d", moved)
+	}
+}

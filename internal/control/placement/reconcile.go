@@ -31,9 +31,12 @@ type sweep struct {
 	moved   map[room.ID]bool   // The rooms of those actions.
 	tokens  map[string]float64 // How many more rooms each node may be given now.
 
-	sharers  map[string]float64 // How many nodes run on each set of cores.
-	filled   map[string]int     // How many rooms that lacked a standby each relay has been given.
-	unfilled int                // How many such rooms wait for a later sweep.
+	overloads overloads
+
+	sharers   map[string]float64     // How many nodes run on each set of cores.
+	headrooms map[*cell.Node]float64 // See [sweep.headroom].
+	filled    map[string]int         // How many rooms that lacked a standby each relay has been given.
+	unfilled  int                    // How many such rooms wait for a later sweep.
 }
 
 func (s *sweep) pass(kind ActionKind, rooms []*cell.Room, rule func(*cell.Room) bool) {
@@ -45,6 +48,7 @@ func (s *sweep) pass(kind ActionKind, rooms []*cell.Room, rule func(*cell.Room) 
 			continue
 		}
 		*next = *r
+		next.Placement.SkipLostVersions(s.cell.ColdStart())
 		next.Placement.Version++
 		home := rule(next)
 		if home {
@@ -61,7 +65,7 @@ func (s *sweep) pass(kind ActionKind, rooms []*cell.Room, rule func(*cell.Room) 
 	}
 	s.schedule(moved)
 	for i, r := range moved {
-		s.actions = append(s.actions, Action{kind, string(r.ID), reasons[i], ledger.Place(r.ID, r.PlacementRev, r.Placement)})
+		s.actions = append(s.actions, Action{kind, string(r.ID), reasons[i], ledger.Reassign(r.ID, r.PlacementRev, r.Placement)})
 	}
 }
 
@@ -177,7 +181,8 @@ func (s *sweep) swapRelays(r *cell.Room, heir *cell.Node) bool {
 
 // settled reports whether the room's speakers have had their time to connect since its last move, and d more.
 // A move that is dated in the future counts by its distance too, since the node that made it may have had a wrong clock.
+// For the same reason the time to connect is at most a turn for each seat.
 func (s *sweep) settled(r *cell.Room, d time.Duration) bool {
 	p := &r.Placement
-	return s.now.Sub(p.Since).Abs() >= d+max(0, p.ConnectBy.Sub(p.Since))
+	return s.now.Sub(p.Since).Abs() >= d+min(max(0, p.ConnectBy.Sub(p.Since)), p.Turn*room.MaxSeats)
 }

@@ -61,3 +61,31 @@ func TestARoomOfFormat5GetsTheRelaysThatMayHaveItOnDiskAsSources(t *testing.T) {
 		}
 	}
 }
+
+// A relay drops the packets that its source's offset has passed, whichever relay that offset was for.
+func TestNoSourcesIDIsGivenOutAgainAfterAColdStartHasLostIt(t *testing.T) {
+	w := NewWorld(t, Config{}, 4, 1)
+	id := w.Open(1, Pairs)[0]
+	before, _ := w.Mirror.Room(id)
+	w.Node("relay-1").Dead = true
+	w.Pass(10 * time.Second)
+	lost, _ := w.Mirror.Room(id)
+	former := lost.Placement.Sources[len(lost.Placement.Sources)-1]
+
+	w.Node(former.Node).Dead = true
+	rev := w.Do(ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.PlaceKey(id), before.Placement), ledger.NoteColdStart()}}).Rev
+	if w.Do(ledger.Reassign(id, rev, lost.Placement)).OK {
+		t.Fatal("a plan from before the cold start is carried out after it")
+	}
+	w.Pass(10 * time.Second)
+	now, _ := w.Mirror.Room(id)
+	p := &now.Placement
+	if p.Standby.Vacant() || p.Standby.Node == former.Node || p.Standby.Node == "relay-1" {
+		t.Fatalf("the room's standby is %v", p.Standby)
+	}
+	for _, s := range p.Sources {
+		if s.From > former.From && s.ID <= former.ID {
+			t.Errorf("%s is source %d, after %s was %d", s.Node, s.ID, former.Node, former.ID)
+		}
+	}
+}

@@ -41,13 +41,11 @@ func (f fault) excuses() bool {
 	return f.Do.Kills() || f.Do == scenario.Pause || hitsNetwork || slices.ContainsFunc(f.Nodes, f.starves)
 }
 
-// tolerated reports whether the fault is a starve that this node must bear with every promise kept.
-func (f fault) tolerated(node string) bool {
-	return f.Do == scenario.Starve && scenario.Tolerated(roleOf(node), f.Share)
-}
+// tolerated reports whether the fault is a starve or a steal that this node must bear with every promise kept.
+func (f fault) tolerated(node string) bool { return f.Do.TakesCPU() && !f.starves(node) }
 
 // starves reports whether the fault takes so much CPU from one of its nodes that the node counts as down.
-func (f fault) starves(node string) bool { return f.Do == scenario.Starve && !f.tolerated(node) }
+func (f fault) starves(node string) bool { return f.Do.Starves(roleOf(node), f.Share) }
 
 // sparesSpeakers reports whether speakers still reach the fault's nodes.
 func (f fault) sparesSpeakers() bool {
@@ -89,6 +87,9 @@ func (f fault) String() string { return f.name }
 
 func (f fault) describe(s *scenario.Scenario) string {
 	text := fmt.Sprintf("%s of %s", f.Do, strings.Join(s.Abridge(f.Nodes), ", "))
+	if f.Zone != "" {
+		text = fmt.Sprintf("%s of zone %s", f.Do, f.Zone)
+	}
 	if slices.Contains(f.Nodes, f.Leader) {
 		text += " (the leader)"
 	}

@@ -393,6 +393,7 @@ func TestOneStoreOfTwoIsAnOutage(t *testing.T) {
 		{record.Fault{Do: scenario.Degrade, Delay: sec(0.2)}, false},
 		{record.Fault{Do: scenario.Drain}, false},
 		{record.Fault{Do: scenario.Starve, Share: 0.5}, false},
+		{record.Fault{Do: scenario.Steal, Share: 0.5}, false},
 	} {
 		c.fault.At, c.fault.Undone, c.fault.Nodes = sec(1), sec(5), []string{"store-1"}
 		if got := Outages(cluster, []record.Fault{c.fault}); got.Covers(during(1, 15)) != c.outage {
@@ -407,6 +408,9 @@ func TestOutages(t *testing.T) {
 		return fault{Fault: record.Fault{At: sec(at), Undone: sec(undone), Do: action, Nodes: nodes, From: from}}
 	}
 	one := func(node string) []string { return []string{node} }
+	steal := func(share float64, nodes ...string) []fault {
+		return []fault{{Fault: record.Fault{At: sec(1), Undone: sec(5), Do: scenario.Steal, Share: share, Nodes: nodes}}}
+	}
 	starve := func(share float64, nodes ...string) []fault {
 		return []fault{{Fault: record.Fault{At: sec(1), Undone: sec(5), Do: scenario.Starve, Share: share, Nodes: nodes}}}
 	}
@@ -416,6 +420,8 @@ func TestOutages(t *testing.T) {
 	}{
 		"a relay loses a quarter": {faults: starve(0.25, "relay-0", "mixer-0")},
 		"or more":                 {starve(0.26, "relay-0"), record.Spans{during(1, 15)}},
+		"a host steals a quarter": {faults: steal(0.25, "relay-0", "mixer-0", "mixer-1", "control-0", "control-1", "store-0", "store-1")},
+		"a host steals more":      {steal(0.26, "mixer-0", "mixer-1"), record.Spans{during(1, 15)}},
 		"all mixers lose a tenth": {starve(0.1, "mixer-0", "mixer-1"), record.Spans{during(1, 15)}},
 		"one store":               {faults: []fault{do(1, 5, scenario.Kill, one("store-0"))}},
 		"two stores in turn":      {faults: []fault{do(1, 5, scenario.Kill, one("store-0")), do(5, 9, scenario.Kill, one("store-1"))}},

@@ -15,7 +15,7 @@ func (j *judgment) figures() *report.Report {
 	r := &report.Report{
 		Name: s.Name, Seed: s.Seed, Promises: map[string]*report.Promise{}, ClockError: milliseconds(j.run.ClockError),
 		SpeakerGapMax: milliseconds(j.SpeakerGaps.Max(j.judged)), AnnounceGapMax: milliseconds(j.AnnounceGaps.Max(j.judged)),
-		Faults: j.faultFigures(), Gauges: j.run.Gauges,
+		Faults: j.faultFigures(), Gauges: j.run.Gauges, RoomsMoved: j.run.Moves,
 	}
 	for _, g := range s.Rooms {
 		r.Groups = append(r.Groups, report.Group{Name: g.Name})

@@ -89,13 +89,15 @@ func (t *Tally) judge(run record.Run, e excuses) *report.Report {
 
 	j.savedShared()
 	j.seatOrder()
-	j.absent()
-	j.speakerDelay()
-	j.mixComplete()
-	j.kept()
-	j.live()
-	j.hold()
-	j.calm()
+	if run.Scenario.Backbone == nil {
+		j.absent()
+		j.speakerDelay()
+		j.mixComplete()
+		j.kept()
+		j.live()
+		j.hold()
+		j.calm()
+	}
 	j.capacity()
 	j.validity()
 	j.countRoomsKept()
@@ -106,7 +108,7 @@ func (j *judgment) conclude() *report.Report {
 	r := j.report
 	r.Failures = slices.Concat(j.run.Crashes, j.growth())
 	r.OK = r.Valid && len(r.Failures) == 0
-	for _, key := range report.Promises {
+	for _, key := range promisesOf(j.run.Scenario) {
 		p := j.of(key)
 		p.OK = p.Broken == 0
 		r.OK, r.Promises[key] = r.OK && p.OK, p

@@ -103,13 +103,28 @@ func (m moment) without(roles ...scenario.Role) moment {
 // outOfService reports whether control has no majority, more than one store is down, or a role has no node. A cell
 // with only two stores needs both, because it never announces a single copy.
 func (m moment) outOfService() bool {
-	for _, role := range scenario.Roles {
-		up := len(slices.DeleteFunc(m.nodes(role), m.down))
-		if up == 0 || role == scenario.Store && m.cluster[role]-up > 1 {
+	for _, role := range scenario.Essential {
+		if len(slices.DeleteFunc(m.nodes(role), m.down)) == 0 {
 			return true
 		}
 	}
-	return m.cluster[scenario.Store] == 2 && slices.ContainsFunc(m.nodes(scenario.Store), m.blocksWrites)
+	return m.storesDown() > 1 || m.cluster[scenario.Store] == 2 && slices.ContainsFunc(m.nodes(scenario.Store), m.blocksWrites)
+}
+
+// storesDown counts the stores that are down. Those that a fault on their whole zone has taken down count as one.
+func (m moment) storesDown() int {
+	down := map[string]bool{}
+	for _, store := range m.nodes(scenario.Store) {
+		withItsZone := slices.IndexFunc(m.faults, func(f fault) bool {
+			return f.Zone != "" && slices.Contains(f.Nodes, store) && moment{m.cluster, []fault{f}}.down(store)
+		})
+		if withItsZone >= 0 {
+			down[m.faults[withItsZone].Zone] = true
+		} else if m.down(store) {
+			down[store] = true
+		}
+	}
+	return len(down)
 }
 
 // blocksWrites reports whether a store is killed, paused, cut off, or delayed by over 1 s.
@@ -120,7 +135,7 @@ func (m moment) blocksWrites(store string) bool {
 			delay += f.Delay
 		}
 	}
-	m.faults = slices.DeleteFunc(slices.Clone(m.faults), func(f fault) bool { return !f.excuses() || f.Do == scenario.Starve })
+	m.faults = slices.DeleteFunc(slices.Clone(m.faults), func(f fault) bool { return !f.excuses() || f.Do.TakesCPU() })
 	return m.down(store) || delay > longestDelay
 }
 
@@ -136,6 +151,9 @@ func (m moment) down(node string) bool {
 	role := roleOf(node)
 	cutFrom := func(other string) bool { return m.cut(node, other) }
 	for _, needed := range needs[role] {
+		if role == scenario.Control && needed == scenario.AllSpeakers && m.reachesSpeakersThroughAPI(node) {
+			continue
+		}
 		if len(slices.DeleteFunc(m.nodes(needed), cutFrom)) == 0 {
 			return true
 		}

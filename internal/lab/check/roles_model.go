@@ -9,7 +9,7 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// roles is the part of the model of [seats] that docs/users.md describes. Its maps and lists are copied before each change.
+// roles is the part of the model of [seats] that docs/guides/users.md describes. Its maps and lists are copied before each change.
 type roles struct {
 	handedTo   room.Speaker
 	moderators []room.Speaker // in the order of their promotions

@@ -63,9 +63,14 @@ func (j *judgment) countRoomsKept() {
 	addRoomsKept(j.report, judged, broken)
 }
 
-// addRoomsKept counts more rooms in a report. The share is rounded down, so that it is 1 only if every room was kept.
+// addRoomsKept counts more rooms in a report.
 func addRoomsKept(r *report.Report, judged, broken int) {
-	const parts = 100_000
 	r.RoomsJudged, r.RoomsBroken = r.RoomsJudged+judged, r.RoomsBroken+broken
-	r.RoomsKept = float64((r.RoomsJudged-r.RoomsBroken)*parts/max(1, r.RoomsJudged)) / parts
+	r.RoomsKept = ShareKept(r.RoomsJudged, r.RoomsBroken)
+}
+
+// ShareKept returns the share of some rooms that broke no promise. It is rounded down, so that it is 1 only if every room was kept.
+func ShareKept(judged, broken int) float64 {
+	const parts = 100_000
+	return float64((judged-broken)*parts/max(1, judged)) / parts
 }

@@ -6,7 +6,7 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// staging is the part of the model of [seats] that docs/backstage.md describes. Its lists are copied before each change.
+// staging is the part of the model of [seats] that docs/guides/backstage.md describes. Its lists are copied before each change.
 type staging struct {
 	rehearsal             bool
 	backstage, videoMuted []room.Speaker // seated or not

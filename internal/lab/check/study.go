@@ -18,6 +18,7 @@ type roomTally struct {
 	Live         record.Time // when the opening, or the go_live after a rehearsal, was answered
 	Closed       record.Time
 	NoQuarantine bool
+	Unfollowed   bool // by any probe, as most rooms of a backbone run are
 	record.Placement
 	Changes  []record.Change
 	Speakers []speakerTally
@@ -95,6 +96,14 @@ func studyRoom(sc *scenario.Scenario, r *record.Room) *sums {
 	s.keepChanges()
 	for _, who := range r.Speakers {
 		s.addSpeaker(who)
+	}
+	if sc.Backbone != nil {
+		s.room.Unfollowed = !sc.Backbone.Follows(string(r.ID))
+		s.numbers()
+		s.seatOrder()
+		s.gaps()
+		s.capacity()
+		return found
 	}
 	s.findMixed()
 

@@ -1,4 +1,4 @@
-// Package check judges the record of a run against each promise of docs/scenarios.md, one file to a promise.
+// Package check judges the record of a run against each promise of docs/reference/scenarios.md, one file to a promise.
 //
 // It judges in two steps, because a room's record is large and the faults may only be known afterwards, on another
 // machine. A study reads a room where it was driven: it settles what is never excused, and boils the rest down to

@@ -3,6 +3,7 @@ package check
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/report"
@@ -11,6 +12,16 @@ import (
 // Stolen reports whether the host, in any second, took more of a machine's cores than servers must tolerate.
 func Stolen(s record.Steal) bool {
 	return slices.ContainsFunc(s.PerSecond, func(share float64) bool { return share > maxSteal })
+}
+
+// Starved reports whether the host took that much of a machine's cores on average, from the end of the ramp.
+func Starved(s record.Steal) bool {
+	judged := s.PerSecond[min(len(s.PerSecond), int(max(0, -s.From)/time.Second)):]
+	var sum float64
+	for _, share := range judged {
+		sum += share
+	}
+	return sum > maxSteal*float64(len(judged))
 }
 
 // Watched returns the rooms of which one machine's tallies have viewers.
@@ -56,7 +67,9 @@ func (v verdicts) without(rooms map[string]bool) verdicts {
 		for _, b := range p.Breaches {
 			listed := slices.DeleteFunc(slices.Clone(b.All), func(e report.Example) bool { return rooms[e.Room] })
 			if count := b.Count - len(b.All) + len(listed); count > 0 {
-				rest.add(promise, &report.Breach{Clause: b.Clause, Count: count, Examples: b.Examples})
+				in := maps.Clone(b.Rooms)
+				maps.DeleteFunc(in, func(room string, _ bool) bool { return rooms[room] })
+				rest.add(promise, &report.Breach{Clause: b.Clause, Count: count, Examples: b.Examples, Rooms: in})
 			}
 		}
 	}

@@ -34,3 +34,30 @@ func TestTheUndisturbedRoomsKeepOnlyTheirOwnBreaches(t *testing.T) {
 		}
 	}
 }
+
+func TestARoomThatOnlyItsStudyFoundBrokenIsNotKeptAmongTheUndisturbed(t *testing.T) {
+	s := loadSample(t)
+	partAt(s.quiet, sec(6)).Flaw = "planted"
+	tally := NewTally(s.Scenario)
+	for _, r := range s.Rooms {
+		tally.AddRoom(r)
+		tally.AddTracks(s.wholeTracks(r))
+	}
+	for _, a := range s.Audiences {
+		tally.AddAudience(a)
+	}
+	for out, want := range map[string]int{s.quiet.Name: 0, s.busy.Name: 1} {
+		rest, _ := tally.Without(map[string]bool{out: true}, nil)
+		if broken := rest.Judge(s.Run).RoomsBroken; broken != want {
+			t.Errorf("without %s, %d rooms are broken, want %d", out, broken, want)
+		}
+	}
+}
+
+func TestAMachineIsStarvedByItsMeanStealAfterTheRamp(t *testing.T) {
+	for want, seconds := range map[bool][]float64{false: {0.9, 0.4, 0}, true: {0, 0.2, 0.4}} {
+		if got := Starved(record.Steal{From: -sec(1), PerSecond: seconds}); got != want {
+			t.Errorf("with a ramp of one second and a steal of %v, Starved is %v", seconds, got)
+		}
+	}
+}

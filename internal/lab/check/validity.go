@@ -59,8 +59,10 @@ func (j *judgment) validity() {
 	r.Invalid = append(r.Invalid, behind...)
 	unread := slices.IndexFunc(j.Rooms, func(room *roomTally) bool {
 		read := slices.ContainsFunc(j.audiences[room.Name], func(a *record.Audience) bool { return a.Probed && a.Replay != nil })
-		return room.Opening.Outcome == record.Done && (!read || j.Tracks[room.Name] == nil)
+		lacksTracks := j.Tracks[room.Name] == nil && j.run.Scenario.Backbone == nil
+		return room.Opening.Outcome == record.Done && !room.Unfollowed && (!read || lacksTracks)
 	})
+	j.backboneValidity()
 	if unread >= 0 {
 		r.Invalid = append(r.Invalid, "the lab did not probe and read back every room, such as "+j.Rooms[unread].Name)
 	}

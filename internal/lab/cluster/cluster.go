@@ -16,7 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"kiteline.dev/kiteline/internal/lab/hog"
 	"kiteline.dev/kiteline/internal/lab/network"
 	"kiteline.dev/kiteline/internal/lab/proc"
 	"kiteline.dev/kiteline/internal/lab/record"
@@ -31,6 +30,7 @@ import (
 type Config struct {
 	Scenario *scenario.Scenario
 	Binary   string // kiteline
+	StandIn  string // kitestandin, for a backbone run
 	Network  *network.Network
 	Cores    Cores
 	DataDir  string // for the nodes' disks
@@ -39,15 +39,16 @@ type Config struct {
 
 // Access is what a client needs to know of a cluster. It is the form of the cluster.json of `kiteline up`.
 type Access struct {
-	API        []string `json:"api"`   // of control-0, control-1 and so on
+	API        []string `json:"api"`   // of control-0, control-1 and so on, unless Names says otherwise
 	Edges      []string `json:"edges"` // of edge-0, edge-1 and so on
 	AdminToken string   `json:"admin_token"`
+	Names      []string `json:"api_names,omitempty"` // of the node behind each URL in API
 }
 
 // Join returns the access to the service that some cells make up.
 func Join(cells []Access) (all Access) {
 	for _, cell := range cells {
-		all = Access{append(all.API, cell.API...), append(all.Edges, cell.Edges...), cell.AdminToken}
+		all = Access{append(all.API, cell.API...), append(all.Edges, cell.Edges...), cell.AdminToken, append(all.Names, cell.Names...)}
 	}
 	return all
 }
@@ -64,6 +65,7 @@ type Cluster struct {
 	nodes     []*node
 	operators []*api.Client // of each cell
 	borders   map[record.Route]*network.Wire
+	zoneWires map[zonePair]*network.Wire
 
 	mu      sync.Mutex // guards what follows, and the state of the nodes
 	active  []*fault
@@ -78,10 +80,10 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	if err := checkNetwork(cfg.Scenario, cfg.Network); err != nil {
 		return nil, err
 	}
-	if err := checkStarves(cfg.Scenario); err != nil {
+	if err := checkHogs(cfg.Scenario); err != nil {
 		return nil, err
 	}
-	c := &Cluster{cfg: cfg, borders: newBorders(cfg.Scenario)}
+	c := &Cluster{cfg: cfg, borders: newBorders(cfg.Scenario), zoneWires: newZoneWires(cfg.Scenario)}
 	if err := errors.Join(os.MkdirAll(cfg.DataDir, 0o700), os.MkdirAll(cfg.LogDir, 0o755)); err != nil {
 		return nil, err
 	}
@@ -100,7 +102,7 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	}
 	admin := token.ForOperator(secret, cfg.Scenario.Ramp+cfg.Scenario.Duration+time.Hour)
 	for cell := range cfg.Scenario.Cells() {
-		access := Access{API: c.urls(scenario.Control, cell), Edges: c.urls(scenario.Edge, cell), AdminToken: admin}
+		access := c.access(cell, admin)
 		c.Cells = append(c.Cells, access)
 		c.operators = append(c.operators, api.NewClient(access.API, admin, &http.Client{Transport: &http.Transport{}}).In(api.OwnCell))
 	}
@@ -114,7 +116,7 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 
 // BreaksPaths reports whether a scenario needs a network whose paths can fail. A silent death is such a failure, and so is distance.
 func BreaksPaths(s *scenario.Scenario) bool {
-	return len(s.Regions.Names) > 1 || slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool {
+	return len(s.Regions.Names) > 1 || linksZones(s) || slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool {
 		return f.Do.Kills() || f.Do == scenario.Cut || f.Do == scenario.Degrade
 	})
 }
@@ -124,7 +126,7 @@ func checkNetwork(s *scenario.Scenario, net *network.Network) error {
 	if net.Breakable() {
 		return nil
 	}
-	if len(s.Regions.Names) > 1 {
+	if len(s.Regions.Names) > 1 || linksZones(s) {
 		return network.ErrLoopback
 	}
 	for _, f := range s.Faults {
@@ -134,19 +136,6 @@ func checkNetwork(s *scenario.Scenario, net *network.Network) error {
 	}
 	if BreaksPaths(s) {
 		slog.Warn("without network namespaces a killed node's peers hear a reset, so its death is easier to notice")
-	}
-	return nil
-}
-
-// checkStarves refuses a starve that this machine can't carry out.
-func checkStarves(s *scenario.Scenario) error {
-	for _, f := range s.Faults {
-		if f.Do != scenario.Starve {
-			continue
-		}
-		if err := hog.Check(f.Share); err != nil {
-			return fmt.Errorf("cannot carry out %v: %w", f, err)
-		}
 	}
 	return nil
 }
@@ -251,7 +240,7 @@ func (c *Cluster) Stop() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, n := range c.nodes {
-		n.stopHog()
+		n.stopHogs()
 	}
 	kill(c.nodes)
 }
@@ -269,7 +258,8 @@ func (c *Cluster) Usage() map[string]proc.Usage {
 	for _, n := range c.nodes {
 		if lives := n.lives.Load(); lives != nil {
 			for _, life := range *lives {
-				usage[string(n.role)] = usage[string(n.role)].Add(life.Usage())
+				role := string(n.role.Command())
+				usage[role] = usage[role].Add(life.Usage())
 			}
 		}
 	}

@@ -60,7 +60,7 @@ func (c *Cluster) Gauges(ctx context.Context) map[string]float64 {
 	defer cancel()
 	gauges := map[string]float64{}
 	for _, n := range c.running(c.nodes) {
-		role, usage := string(n.role), n.latest().Usage()
+		role, usage := string(n.role.Command()), n.latest().Usage()
 		gauges[role+" memory in MB"] += float64(usage.RSS) / megabyte
 		gauges[role+" open files"] += float64(usage.Files)
 		metrics, _ := n.metrics(ctx) // one reading that is too low does not move a median

@@ -25,6 +25,7 @@ type fault struct {
 	scenario.Fault
 	draw   *rand.Rand
 	nodes  []*node
+	zones  []string                   // that it names as a whole
 	peers  []*node                    // that a cut parts its nodes from
 	wires  map[*node][2]*network.Wire // of a degrade: out of each node, and into it
 	record record.Fault
@@ -216,7 +217,7 @@ func (c *Cluster) end(_ context.Context, clock record.Clock, f *fault) error {
 type plight struct {
 	dead, drained, paused bool
 	slow, skew            time.Duration
-	starved               float64
+	starved, stolen       float64
 }
 
 func (c *Cluster) plight(n *node) (p plight) {
@@ -237,6 +238,8 @@ func (c *Cluster) plight(n *node) (p plight) {
 			p.skew += f.By
 		case f.Do == scenario.Starve:
 			p.starved = max(p.starved, f.Share) // All starves begin their 20 ms at the same moment.
+		case f.Do == scenario.Steal:
+			p.stolen = max(p.stolen, f.Share)
 		}
 	}
 	return p
@@ -252,7 +255,7 @@ func (c *Cluster) reconcile() (err error) {
 	for _, n := range c.nodes {
 		p := c.plight(n)
 		n.disk.Slow(p.slow)
-		err = errors.Join(err, n.setSkew(p.skew), n.setStarved(c.cfg.Cores.Nodes[n.name], p.starved))
+		err = errors.Join(err, n.setSkew(p.skew), c.setHogs(n, p))
 		if n.process == nil && !p.dead && !p.drained && !n.crashed {
 			err = errors.Join(err, c.start(n))
 		}
@@ -261,7 +264,7 @@ func (c *Cluster) reconcile() (err error) {
 	return err
 }
 
-// paths returns the condition of each path that leads to another region, or that a fault in force touches.
+// paths returns the condition of each path that leads to another region or zone, or that a fault in force touches.
 func (c *Cluster) paths() map[network.Path]network.Condition {
 	paths := map[network.Path]network.Condition{}
 	worsen := func(from, to *network.Host, lost bool, wires ...*network.Wire) {
@@ -272,6 +275,9 @@ func (c *Cluster) paths() map[network.Path]network.Condition {
 	for _, from := range c.nodes {
 		for _, to := range c.nodes {
 			if wire := c.borders[record.Route{From: from.region, To: to.region}]; wire != nil {
+				worsen(from.host, to.host, false, wire)
+			}
+			if wire := c.zoneWires[zonePair{from.zone, to.zone}]; wire != nil {
 				worsen(from.host, to.host, false, wire)
 			}
 		}
@@ -299,7 +305,9 @@ func (c *Cluster) paths() map[network.Path]network.Condition {
 func (c *Cluster) parted(f *fault, n *node) (hosts []*network.Host) {
 	if f.Do.Damages() && slices.Contains(f.dying, n) {
 		for _, store := range c.role(scenario.Store) {
-			hosts = append(hosts, store.host)
+			if !f.keepsTogether(n, store) {
+				hosts = append(hosts, store.host)
+			}
 		}
 		return hosts
 	}
@@ -316,7 +324,9 @@ func (c *Cluster) parted(f *fault, n *node) (hosts []*network.Host) {
 		peers = c.nodes
 	}
 	for _, peer := range peers {
-		hosts = append(hosts, peer.host)
+		if !f.keepsTogether(n, peer) {
+			hosts = append(hosts, peer.host)
+		}
 	}
 	if len(f.From) == 0 || slices.Contains(f.From, clients) {
 		hosts = append(hosts, c.cfg.Network.Clients)

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab/disk"
-	"kiteline.dev/kiteline/internal/lab/hog"
 	"kiteline.dev/kiteline/internal/lab/network"
 	"kiteline.dev/kiteline/internal/lab/proc"
 	"kiteline.dev/kiteline/internal/lab/scenario"
@@ -47,8 +46,8 @@ type node struct {
 	draining bool // it was asked to stop, and may
 	crashed  bool // it stays down until the final restart
 	skew     time.Duration
-	starved  float64 // the share of its cores that hog takes
-	hog      *proc.Process
+
+	starving, stealing hogging
 }
 
 func (c *Cluster) newNode(role scenario.Role, group, index int) (n *node, err error) {
@@ -69,7 +68,7 @@ func (n *node) seamsFile() string { return n.disk.Dir() + ".seams" }
 // mayMeet reports whether a fault of the scenario could do this to the node.
 func (c *Cluster) mayMeet(n *node, action scenario.Action) bool {
 	return slices.ContainsFunc(c.cfg.Scenario.Faults, func(f scenario.Fault) bool {
-		return f.Do == action && slices.ContainsFunc(f.Node, func(s scenario.Selector) bool {
+		return f.Do == action && slices.ContainsFunc(c.cfg.Scenario.ExpandZones(f.Node), func(s scenario.Selector) bool {
 			return s.Role == n.role && (s.Pick != scenario.Numbered || s.Role.Node(s.Index) == n.name)
 		})
 	})
@@ -82,11 +81,11 @@ func (c *Cluster) arguments(n *node) []string {
 	}
 	s := c.cfg.Scenario
 	args := []string{
-		string(n.role), "--name", n.name, "--zone", n.zone, "--dir", n.disk.Dir(),
+		string(n.role.Command()), "--name", n.name, "--zone", n.zone, "--dir", n.disk.Dir(),
 		"--listen", n.host.Addr.String(), "--port", strconv.Itoa(n.host.Port), "--debug-addr", n.host.At(debugPort),
 		"--join", strings.Join(members[:min(len(members), maxMembers)], ","), "--secret-file", c.secretFile(),
 	}
-	if s.Cells() > 1 && n.role == scenario.Control {
+	if s.Cells() > 1 && n.role.Command() == scenario.Control {
 		args = append(args, "--cell", scenario.CellName(n.cell), "--peer", c.role(scenario.Control)[0].host.At(0))
 	}
 	if len(s.Regions.Names) > 0 {
@@ -95,13 +94,13 @@ func (c *Cluster) arguments(n *node) []string {
 	if n.region != 0 {
 		args = append(args, "--far")
 	}
-	if s.NodeRooms > 0 && n.role == scenario.Control {
+	if s.NodeRooms > 0 && n.role.Command() == scenario.Control {
 		args = append(args, "--node-rooms", strconv.Itoa(s.NodeRooms))
 	}
 	if c.mayMeet(n, scenario.Skew) {
 		args = append(args, "--seams", n.seamsFile())
 	}
-	return append(args, s.Flags[n.role]...)
+	return append(args, s.FlagsOf(n.role)...)
 }
 
 // start gives the node a new life. The cluster's lock is held.
@@ -112,6 +111,9 @@ func (c *Cluster) start(n *node) (err error) {
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
 	cmd := exec.Command(c.cfg.Binary, c.arguments(n)...)
+	if s := c.cfg.Scenario; s.StandsIn(n.role) {
+		cmd = exec.Command(c.cfg.StandIn, append(c.arguments(n), fmt.Sprint("--followed=", s.Backbone.Followed))...)
+	}
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, proc.Mortal()
 
 	prepare := []func() error{n.host.Enter, func() error { return proc.PinThread(c.cfg.Cores.Nodes[n.name]) }}
@@ -194,25 +196,6 @@ func (n *node) setPaused(paused bool) {
 		n.process.Signal(syscall.SIGCONT)
 	}
 	n.paused = paused
-}
-
-// setStarved has a hog take a share of the node's cores, whether or not the node is running.
-func (n *node) setStarved(cores []int, share float64) (err error) {
-	if share == n.starved {
-		return nil
-	}
-	n.stopHog()
-	if n.starved = share; share > 0 {
-		n.hog, err = hog.Start(cores, share)
-	}
-	return err
-}
-
-func (n *node) stopHog() {
-	if n.hog != nil {
-		n.hog.Kill()
-	}
-	n.hog, n.starved = nil, 0
 }
 
 // setSkew steps the node's wall clock, which only a seam in the node can do.

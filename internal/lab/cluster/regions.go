@@ -2,10 +2,14 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/lab/link"
 	"kiteline.dev/kiteline/internal/lab/network"
@@ -38,21 +42,27 @@ func (c *Cluster) Regions() map[netip.Addr]int {
 }
 
 // MeterBorders returns what the nodes sent each other between regions in the judged time, once that is over.
-// An error means that the lab fell behind in carrying it.
+// An error means that the lab fell behind in carrying that, or what passed between zones.
 func (c *Cluster) MeterBorders(ctx context.Context, clock record.Clock) (record.Crossed, error) {
-	before, crossed := map[record.Route]network.Counts{}, record.Crossed{}
+	before, crossed := map[*network.Wire]network.Counts{}, record.Crossed{}
 	clock.Reach(ctx, 0)
-	for route, wire := range c.borders {
-		before[route] = wire.Counts()
+	for _, wire := range slices.AppendSeq(slices.Collect(maps.Values(c.borders)), maps.Values(c.zoneWires)) {
+		before[wire] = wire.Counts()
 	}
 	clock.Reach(ctx, clock.Duration)
-	var landed, late int64
 	for route, wire := range c.borders {
-		was, is := before[route], wire.Counts()
-		crossed[route], landed, late = is.Bytes-was.Bytes, landed+is.Landed-was.Landed, late+is.Late-was.Late
+		crossed[route] = wire.Counts().Bytes - before[wire].Bytes
 	}
-	if 100*late > landed {
-		return crossed, fmt.Errorf("the lab carried %d of %d packets between regions over %v late", late, landed, record.MaxLag)
+	punctual := func(between string, wires iter.Seq[*network.Wire]) error {
+		var landed, late int64
+		for wire := range wires {
+			was, is := before[wire], wire.Counts()
+			landed, late = landed+is.Landed-was.Landed, late+is.Late-was.Late
+		}
+		if 100*late > landed {
+			return fmt.Errorf("the lab carried %d of %d packets between %s over %v late", late, landed, between, record.MaxLag)
+		}
+		return nil
 	}
-	return crossed, nil
+	return crossed, errors.Join(punctual("regions", maps.Values(c.borders)), punctual("zones", maps.Values(c.zoneWires)))
 }

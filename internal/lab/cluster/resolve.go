@@ -21,7 +21,7 @@ func (c *Cluster) resolve(ctx context.Context, f *fault) {
 	defer cancel()
 	f.Node, f.From = c.confineLeaders(f, f.Node), c.confineLeaders(f, f.From)
 	named := slices.Concat(f.Node, f.From)
-	if slices.ContainsFunc(named, func(s scenario.Selector) bool { return s.Role == scenario.Control }) {
+	if slices.ContainsFunc(named, func(s scenario.Selector) bool { return s.Role == scenario.Control }) || named.NamesZone() {
 		for cell := range c.Cells {
 			wanted := slices.ContainsFunc(named, func(s scenario.Selector) bool { return s.Pick == scenario.Leader && s.Cell == cell })
 			f.record.Leaders = append(f.record.Leaders, c.leader(ctx, cell, wanted))
@@ -31,12 +31,21 @@ func (c *Cluster) resolve(ctx context.Context, f *fault) {
 		}
 	}
 	for _, s := range f.Node {
-		f.nodes = c.choose(ctx, f, s, f.nodes, nil)
-	}
-	for _, s := range f.From {
-		if s.Clients() {
-			f.record.From = append(f.record.From, string(s.Role))
+		if s.Role == scenario.WholeZone {
+			f.zones = append(f.zones, c.zoneOf(f, s))
+			f.nodes = c.withZone(f.nodes, f.zones[len(f.zones)-1])
 		} else {
+			f.nodes = c.choose(ctx, f, s, f.nodes, nil)
+		}
+	}
+	c.recordZone(f)
+	for _, s := range f.From {
+		switch {
+		case s.Clients():
+			f.record.From = append(f.record.From, string(s.Role))
+		case s.Role == scenario.WholeZone:
+			f.peers = c.withZone(f.peers, c.zoneOf(f, s))
+		default:
 			f.peers = c.choose(ctx, f, s, f.peers, f.nodes)
 		}
 	}
@@ -48,7 +57,7 @@ func (c *Cluster) resolve(ctx context.Context, f *fault) {
 	}
 }
 
-// confineLeaders draws a cell for each "control:leader" that names none.
+// confineLeaders draws a cell for each "control:leader" or "zone:leader" that names none.
 func (c *Cluster) confineLeaders(f *fault, selectors scenario.Selectors) scenario.Selectors {
 	selectors = slices.Clone(selectors)
 	for i, s := range selectors {
@@ -123,7 +132,7 @@ func (c *Cluster) work(ctx context.Context, nodes []*node) map[string]int64 {
 		switch n.role {
 		case scenario.Store:
 			work[n.name] = n.disk.Size()
-		case scenario.Control, scenario.Edge:
+		case scenario.Control, scenario.API, scenario.Edge:
 			work[n.name] = int64(n.latest().Usage().Files)
 		default:
 			return c.rooms(ctx, nodes)

@@ -126,7 +126,8 @@ func (p *Plan) addMachine(outside *lab.Outside, m *Machine, r *Record) {
 			node.Apply = new(summarize(c.Apply, func(share float64) float64 { return share }))
 		}
 		shown.Nodes, steal.Nodes = append(shown.Nodes, node), append(steal.Nodes, c.Node.String())
-		outside.Usage[node.Role] = outside.Usage[node.Role].Add(c.Usage)
+		role := string(c.Node.Role.Command())
+		outside.Usage[role] = outside.Usage[role].Add(c.Usage)
 	}
 	slices.SortFunc(shown.Nodes, report.Node.Compare)
 	for _, s := range r.Seconds {

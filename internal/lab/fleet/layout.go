@@ -13,13 +13,15 @@ import (
 
 // A Layout says how to divide the machines. Each count is for one cell, and a zero is worked out from the scenario.
 type Layout struct {
-	Cells  int    `placeholder:"N" help:"How many cells. By default, one for each 4,000 rooms."`
-	Relays int    `placeholder:"N" help:"Machines for relays in each cell. By default, enough to keep each under 40,000 packets a second."`
-	Mixers int    `placeholder:"N" help:"Machines for mixers in each cell."`
-	Stores int    `placeholder:"N" help:"Machines for stores in each cell."`
-	Edges  int    `placeholder:"N" help:"With --apart=viewers, machines for edges in each cell, and as many for their viewers."`
-	Apart  string `enum:",speakers,viewers" default:"" placeholder:"WHO" help:"Put the speakers on other machines than the relays, or the viewers on other machines than the edges."`
-	// ControlAlone spares the ledger a store's traffic and disk. It is off because it takes three more machines for each cell. Turn it on
+	Cells   int    `placeholder:"N" help:"How many cells. By default, one for each 4,000 rooms."`
+	Relays  int    `placeholder:"N" help:"Machines for relays in each cell. By default, enough to keep each under 40,000 packets a second."`
+	Mixers  int    `placeholder:"N" help:"Machines for mixers in each cell."`
+	Stores  int    `placeholder:"N" help:"Machines for stores in each cell."`
+	Edges   int    `placeholder:"N" help:"With --apart=viewers, machines for edges in each cell, and as many for their viewers."`
+	API     *int   `name:"api" placeholder:"N" help:"API nodes in each cell. By default, none under 1,000 rooms, and then one for each 10,000 speakers and a spare."`
+	Members int    `placeholder:"N" help:"Members of each cell's ledger. By default, three under 1,000 rooms, and then five."`
+	Apart   string `enum:",speakers,viewers" default:"" placeholder:"WHO" help:"Put the speakers on other machines than the relays, or the viewers on other machines than the edges."`
+	// ControlAlone spares the ledger a store's traffic and disk. It is off because it takes more machines for each cell. Turn it on
 	// where hosts steal. See journal/twenty-thousand-rooms.md.
 	ControlAlone bool `help:"Give the control nodes machines of their own. By default they share with the stores."`
 	// Share fits a plan on fewer machines; the saving was not measured. It is off because shared machines spoil the figures. Turn it on
@@ -44,9 +46,11 @@ var machineLoads = map[string]machineLoad{
 }
 
 const (
-	cellRooms = 4000 // keep etcd's apply thread a quarter busy
-	fullCores = 8    // of the machine that machineLoads is for; a smaller one gets less, and a larger one no more
-	controls  = 3
+	cellRooms    = 4000   // keep etcd's apply thread a quarter busy
+	fullCores    = 8      // of the machine that machineLoads is for; a smaller one gets less, and a larger one no more
+	largeRooms   = 1000   // from which a cell has five members and API nodes
+	apiStreams   = 10_000 // for each API node
+	controlZones = 3
 	// faultZone holds a small relay or mixer on each machine that has a large one. It is what "ROLE:zone" kills.
 	faultZone = "small"
 	// A small node has one of so many of the cores that its machine gives to its role.
@@ -69,6 +73,11 @@ func (l Layout) complete(s *scenario.Scenario, cores int) Layout {
 	l.Mixers = cmp.Or(l.Mixers, machines(3, s.RoomCount(), each.mixer))
 	l.Stores = cmp.Or(l.Stores, machines(3, s.RoomCount(), each.store))
 	l.Edges = cmp.Or(l.Edges, machines(2, s.ViewerCount(), each.edgeApart))
+	members, apiNodes := 3, 0
+	if s.RoomCount() >= largeRooms*l.Cells {
+		members, apiNodes = 5, divideUp(s.SpeakerCount(), l.Cells*apiStreams)+1
+	}
+	l.Members, l.API = cmp.Or(l.Members, members), cmp.Or(l.API, &apiNodes)
 	return l
 }
 
@@ -103,12 +112,23 @@ func (l Layout) duties() (front, back []duty) {
 			back = append(back, duty{cell: i / machines, roles: roles})
 		}
 	}
-	shared := min(controls, l.Stores)
+	shared := min(l.Members, l.Stores)
 	if l.ControlAlone {
 		shared = 0
 	}
-	serve(shared, scenario.Control, scenario.Store)
-	serve(controls-shared, scenario.Control)
+	// An API node takes about a third of a core, so it needs no machine of its own. The members that have no store get one first.
+	for cell := range l.Cells {
+		for i := range l.Members {
+			roles := []scenario.Role{scenario.Control}
+			if i < shared {
+				roles = append(roles, scenario.Store)
+			}
+			for range (*l.API + i) / l.Members {
+				roles = append(roles, scenario.API)
+			}
+			back = append(back, duty{cell: cell, roles: roles})
+		}
+	}
 	serve(l.Stores-shared, scenario.Store)
 	serve(l.Mixers, scenario.Mixer)
 	return front, back
@@ -120,8 +140,14 @@ func Lay(s *scenario.Scenario, machines []*Machine, l Layout) (*Plan, error) {
 	if len(s.Regions.Names) > 0 {
 		return nil, errors.New("`regions` is for a run on one machine; leave it out, and give each machine a region")
 	}
+	if s.Backbone != nil {
+		return nil, errors.New("`backbone` is for a run on one machine; leave it out")
+	}
 	if s.Cells() > 1 {
 		return nil, errors.New("`cells` is for a run on one machine; leave it out, and give --cells")
+	}
+	if l.Members < 0 || l.API != nil && *l.API < 0 {
+		return nil, errors.New("--members and --api cannot be negative")
 	}
 	cores := fullCores
 	for _, m := range machines {
@@ -131,7 +157,7 @@ func Lay(s *scenario.Scenario, machines []*Machine, l Layout) (*Plan, error) {
 	front, back := l.duties()
 	needed := len(front) + len(back)
 	if l.Share {
-		needed = max(min(needed, len(machines)), len(front)+max(controls, l.Mixers, l.Stores))
+		needed = max(min(needed, len(machines)), len(front)+max(l.Members, l.Mixers, l.Stores))
 	}
 	if len(machines) < needed {
 		return nil, fmt.Errorf("%d rooms in %d cells need %d machines, and the list has %d", s.RoomCount(), l.Cells, needed, len(machines))
@@ -199,7 +225,7 @@ func (p *Plan) assign(m *Machine, d duty) {
 		})
 	}
 	for _, role := range d.roles {
-		add(role, m.Name, 0)
+		add(role, p.zoneOf(m, d.cell, role), 0)
 		zone := scenario.Selector{Role: role, Pick: scenario.Zone}
 		killed := slices.ContainsFunc(p.Scenario.Faults, func(f scenario.Fault) bool { return slices.Contains(f.Node, zone) })
 		if killed && (role == scenario.Relay || role == scenario.Mixer) {
@@ -208,11 +234,26 @@ func (p *Plan) assign(m *Machine, d duty) {
 	}
 }
 
+// zoneOf returns the zone of a cell's next node of a role. A machine is a zone of its own, but for the control nodes. Those are
+// in their machines' regions, or else take turns in three zones, so five members are two, two and one.
+func (p *Plan) zoneOf(m *Machine, cell int, role scenario.Role) string {
+	if role.Command() != scenario.Control {
+		return m.Name
+	}
+	if beside := p.nodes(func(n *Node) bool { return n.Machine == m.Name && n.Cell == cell && n.Role == scenario.Control }); len(beside) > 0 {
+		return beside[0].Zone
+	}
+	return cmp.Or(m.Region, fmt.Sprint("control-zone-", len(p.role(cell, role))%controlZones))
+}
+
 // placeFaults gives every cell each of the scenario's faults, at the same time.
 func (p *Plan) placeFaults() error {
 	for i, f := range p.Scenario.Faults {
 		if f.Do != scenario.Kill && f.Do != scenario.PowerLoss {
 			return fmt.Errorf("cannot plan %v: across machines, only kill and power_loss are applied", f)
+		}
+		if f.Node.NamesZone() {
+			return fmt.Errorf("cannot plan %v: across machines, each machine is a zone of its own", f)
 		}
 		draw := rand.New(rand.NewPCG(p.Scenario.Seed, uint64(i)))
 		for cell := range p.Cells {

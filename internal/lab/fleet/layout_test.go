@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -40,7 +41,7 @@ func mustLay(t *testing.T, name string, rooms, machines int, l Layout) *Plan {
 }
 
 func TestPeakFitsItsMachines(t *testing.T) {
-	for rooms, want := range map[int]struct{ cells, machines int }{2000: {1, 13}, 8000: {2, 38}, 20000: {5, 95}} {
+	for rooms, want := range map[int]struct{ cells, machines int }{2000: {1, 15}, 8000: {2, 42}, 20000: {5, 105}} {
 		p := mustLay(t, "peak", rooms, 120, Layout{})
 		if p.Cells != want.cells || len(p.Machines) != want.machines {
 			t.Errorf("%d rooms got %d cells on %d machines, want %v", rooms, p.Cells, len(p.Machines), want)
@@ -58,8 +59,36 @@ func TestPeakFitsItsMachines(t *testing.T) {
 			t.Errorf("%d rooms: %d of %d shards, and %d faults", rooms, len(shards), p.Shards, len(p.Faults))
 		}
 	}
-	if _, err := lay(t, "peak", 20000, 94, Layout{}); err == nil || !strings.Contains(err.Error(), "need 95 machines") {
+	if _, err := lay(t, "peak", 20000, 104, Layout{}); err == nil || !strings.Contains(err.Error(), "need 105 machines") {
 		t.Errorf("too few machines gave %v", err)
+	}
+}
+
+func TestALargeCellHasAPINodesAndFiveMembersInThreeZones(t *testing.T) {
+	for rooms, want := range map[int]string{999: "[1 1 1] 0", 1000: "[1 2 2] 2", 4000: "[1 2 2] 4", 20000: "[1 2 2] 4"} {
+		s, err := scenario.Load("../../../scenarios/peak.yaml")
+		if err != nil {
+			t.Fatal(err)
+		}
+		var machines []*Machine
+		for i := range 120 {
+			machines = append(machines, &Machine{Name: fmt.Sprint("m", i), Cores: 8})
+		}
+		p, err := Lay(s.Scaled(rooms), machines, Layout{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		cell, zones := p.Cells-1, map[string]int{}
+		for _, n := range p.role(cell, scenario.Control) {
+			zones[n.Zone]++
+		}
+		apiNodes := p.role(cell, scenario.API)
+		if got := fmt.Sprint(slices.Sorted(maps.Values(zones)), len(apiNodes)); got != want {
+			t.Errorf("%d rooms: the members in each zone, and the API nodes, are %s, want %s", rooms, got, want)
+		}
+		if len(apiNodes) > 0 && (apiNodes[0].Zone == apiNodes[1].Zone || p.arguments(apiNodes[0], "", "")[0] != "control") {
+			t.Errorf("%d rooms: the first API nodes are %+v and %+v", rooms, apiNodes[0], apiNodes[1])
+		}
 	}
 }
 
@@ -99,7 +128,7 @@ func TestClientsCanBeKeptApartFromTheirServers(t *testing.T) {
 
 func TestEveryRoleIsInBothRegions(t *testing.T) {
 	p := mustLay(t, "main", 400, 60, Layout{})
-	for _, role := range scenario.Roles {
+	for _, role := range scenario.Essential {
 		regions := map[string]bool{}
 		for _, n := range p.role(0, role) {
 			regions[p.find(n.Machine).Region] = true

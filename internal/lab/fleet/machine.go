@@ -37,6 +37,8 @@ type Options struct {
 	ProfileAt *time.Duration
 	// PlayOut keeps this machine from stopping a run whose nodes are late for the ramp, or whose ramp lags.
 	PlayOut bool
+	// ExtraReadBack is how much longer than usual the read-back may take, so that a starved machine can finish its rooms.
+	ExtraReadBack time.Duration
 }
 
 // ErrNoPart is Run's answer on a machine that the plan does not use.
@@ -205,7 +207,7 @@ func (p *part) perform(ctx context.Context) {
 	}
 	restart()
 	if s := p.plan.Scenario; ctx.Err() == nil {
-		p.invalid("waiting for the read-back", p.stages.pass(ctx, readBack, stageLimit+s.Ramp+s.Duration))
+		p.invalid("waiting for the read-back", p.stages.pass(ctx, readBack, stageLimit+s.Ramp+s.Duration+p.ExtraReadBack))
 	}
 }
 
@@ -214,7 +216,10 @@ func (p *part) shard(beforeReadBack func()) lab.Shard {
 	job.Cells = p.cells
 	first := slices.IndexFunc(p.plan.Machines, func(m *Machine) bool { return m.Shard != nil && *m.Shard == 0 })
 	hub := netip.AddrPortFrom(p.plan.Machines[first].Addr, uint16(p.plan.Port+1))
-	return lab.Shard{Job: job, Start: p.Start, Hub: hub.String(), Dir: p.Record, BeforeReadBack: beforeReadBack, OnRampLag: p.stop}
+	return lab.Shard{
+		Job: job, Start: p.Start, Hub: hub.String(), Dir: p.Record,
+		ExtraReadBack: p.ExtraReadBack, BeforeReadBack: beforeReadBack, OnRampLag: p.stop,
+	}
 }
 
 // job returns the load of a machine that has a shard.

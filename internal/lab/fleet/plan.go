@@ -114,16 +114,17 @@ func (p *Plan) arguments(n *Node, dir, secret string) []string {
 		members = append(members, control.at(0))
 	}
 	args := []string{
-		string(n.Role), "--name", n.Name, "--zone", n.Zone, "--site", n.site(), "--machine", n.Machine, "--dir", dir, "--secret-file", secret,
+		string(n.Role.Command()), "--name", n.Name, "--zone", n.Zone, "--site", n.site(), "--machine", n.Machine,
+		"--dir", dir, "--secret-file", secret,
 		"--listen", n.Addr.String(), "--port", strconv.Itoa(n.Port), "--debug-addr", n.at(debugPort), "--join", strings.Join(members, ","),
 	}
-	if n.Role == scenario.Control && p.Cells > 1 {
+	if n.Role.Command() == scenario.Control && p.Cells > 1 {
 		args = append(args, "--cell", scenario.CellName(n.Cell), "--peer", p.role(0, scenario.Control)[0].at(0))
 	}
-	if n.Role == scenario.Control && p.Scenario.NodeRooms > 0 {
+	if n.Role.Command() == scenario.Control && p.Scenario.NodeRooms > 0 {
 		args = append(args, "--node-rooms", strconv.Itoa(p.Scenario.NodeRooms))
 	}
-	return append(args, p.Scenario.Flags[n.Role]...)
+	return append(args, p.Scenario.FlagsOf(n.Role)...)
 }
 
 // access returns what the lab's clients need to know of each cell.
@@ -135,8 +136,8 @@ func (p *Plan) access(secret mesh.Secret) []cluster.Access {
 	}
 	for _, n := range p.Nodes {
 		switch cell, url := &cells[n.Cell], "http://"+n.at(publicPort); n.Role {
-		case scenario.Control:
-			cell.API = append(cell.API, url)
+		case scenario.Control, scenario.API:
+			cell.API, cell.Names = append(cell.API, url), append(cell.Names, n.Name)
 		case scenario.Edge:
 			cell.Edges = append(cell.Edges, url)
 		}

@@ -1,5 +1,5 @@
-// Package hog takes CPU time from other processes, as the lab's `starve` fault does. A hog is a process of the calling
-// binary with one thread on each of some cores. Each thread spins at the start of every period, at the highest
+// Package hog takes CPU time from other processes, as the lab's faults `starve` and `steal` do. A hog is a process of the
+// calling binary with one thread on each of some cores. Each thread spins at the times that a [Load] gives, at the highest
 // real-time priority, so no priority that a server takes for itself can preempt it.
 package hog
 
@@ -13,7 +13,6 @@ import (
 	"os/exec"
 	"runtime"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -22,7 +21,6 @@ import (
 )
 
 const (
-	period = 20 * time.Millisecond
 	// variable tells a process that it was started as a hog, and holds its job.
 	variable = "KITELAB_HOG"
 	// maxShare is the most that Linux lets real-time threads take by default: it keeps 50 ms of each second for others.
@@ -31,7 +29,7 @@ const (
 
 type job struct {
 	Cores []int
-	Share float64
+	Load  Load
 }
 
 // Check reports why a hog could not take this share of a core, or nil if it can.
@@ -60,11 +58,11 @@ func realTime() error {
 	return unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 99, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0)
 }
 
-// Start starts a hog that takes a share of every 20 ms on each core, and returns once it does. The hog runs until it
+// Start starts a hog that puts a load on each core, and returns once it does. The hog runs until it
 // is killed or the caller dies. The calling binary must begin with Assist.
-func Start(cores []int, share float64) (*proc.Process, error) {
+func Start(cores []int, load Load) (*proc.Process, error) {
 	self, err1 := os.Executable()
-	order, err2 := json.Marshal(job{cores, share})
+	order, err2 := json.Marshal(job{cores, load})
 	complaints, out, err3 := os.Pipe()
 	if err := errors.Join(err1, err2, err3); err != nil {
 		return nil, err
@@ -100,11 +98,12 @@ func Assist() {
 	// All threads are in place before any spins: a spinning thread would not yield to the Go runtime's setup of the next.
 	placed, begin := make(chan error), make(chan struct{})
 	for _, core := range j.Cores {
+		times := j.Load.on(core)
 		go func() {
 			runtime.LockOSThread()
 			placed <- errors.Join(realTime(), proc.PinThread([]int{core}))
 			<-begin
-			spin(int64(j.Share * float64(period)))
+			spin(times)
 		}()
 		if err := <-placed; err != nil {
 			fmt.Print(err)
@@ -117,15 +116,21 @@ func Assist() {
 	select {}
 }
 
-// spin keeps the core for the first busy nanoseconds of each period of the monotonic clock, for ever. It makes only raw
-// system calls, which give the Go scheduler no point at which to take the thread away.
-func spin(busy int64) {
-	var t unix.Timespec
-	for {
-		_, _, _ = syscall.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC, uintptr(unsafe.Pointer(&t)), 0)
-		if into := t.Nano() % int64(period); into >= busy {
-			t = unix.NsecToTimespec(t.Nano() - into + int64(period))
+// spin keeps the core at the times of its schedule, for ever. It makes only raw system calls, which give the Go scheduler
+// no point at which to take the thread away.
+func spin(s schedule) {
+	for from, until := s.next(monotonic()); ; from, until = s.next(until) {
+		for t := unix.NsecToTimespec(from); monotonic() < from; {
 			_, _, _ = syscall.RawSyscall6(unix.SYS_CLOCK_NANOSLEEP, unix.CLOCK_MONOTONIC, unix.TIMER_ABSTIME, uintptr(unsafe.Pointer(&t)), 0, 0, 0)
 		}
+		for now := from; now < until; {
+			now = monotonic()
+		}
 	}
+}
+
+func monotonic() int64 {
+	var t unix.Timespec
+	_, _, _ = syscall.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC, uintptr(unsafe.Pointer(&t)), 0)
+	return t.Nano()
 }

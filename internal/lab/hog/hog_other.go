@@ -14,7 +14,7 @@ var errNeedsLinux = errors.New("only Linux can pin a real-time thread to a core"
 func Check(float64) error { return errNeedsLinux }
 
 // Start fails on this system.
-func Start([]int, float64) (*proc.Process, error) { return nil, errNeedsLinux }
+func Start([]int, Load) (*proc.Process, error) { return nil, errNeedsLinux }
 
 // Assist has nothing to do on this system.
 func Assist() {}

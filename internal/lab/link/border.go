@@ -13,10 +13,13 @@ import (
 
 // Between returns one direction between two regions. The seed fixes its losses and delays. Its outages fall at the same
 // times as those of every other such path of the scenario, in any process.
-func Between(s *scenario.Scenario, seed uint64) *Path {
-	outage := s.Regions.Between.Break()
-	outages := newSchedule(time.Unix(0, 0), outage.Every, outage.For, rand.New(rand.NewPCG(s.Seed, drawOnce)))
-	return newPath(s.Regions.Between, outages, seed, drawUp)
+func Between(s *scenario.Scenario, seed uint64) *Path { return Across(s.Regions.Between, s.Seed, seed) }
+
+// Across returns one direction of a link between regions or zones. All paths with the same outageSeed have their outages together.
+func Across(l scenario.Link, outageSeed, seed uint64) *Path {
+	outage := l.Break()
+	outages := newSchedule(time.Unix(0, 0), outage.Every, outage.For, rand.New(rand.NewPCG(outageSeed, drawOnce)))
+	return newPath(l, outages, seed, drawUp)
 }
 
 // A Regional is the link of a speaker in a region. The way to a node in another region crosses a border as well.

@@ -55,6 +55,9 @@ func New(settings scenario.Link, seed uint64, start time.Time) *Link {
 // Paths returns Up and Down, as a speaker needs them.
 func (l *Link) Paths() (up, down speaker.Path) { return l.Up, l.Down }
 
+// LeastDelay returns how long every datagram takes at least.
+func (l *Link) LeastDelay() time.Duration { return l.settings.Delay }
+
 // Clock returns how wrong the client's clock is, and how fast it runs.
 func (l *Link) Clock() (offset time.Duration, ppm float64) { return l.offset, l.ppm }
 

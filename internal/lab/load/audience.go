@@ -40,10 +40,14 @@ type audience struct {
 
 // attract starts the room's audience, and returns where its probe will report.
 func (s *show) attract(ctx context.Context) <-chan []record.Part {
+	probed := make(chan []record.Part, 1)
+	if !s.isFollowed() {
+		close(probed)
+		return probed
+	}
 	a := s.announce(ctx, News{
 		Venue: s.index, Name: s.record.Name, ID: s.record.ID, Token: s.viewerToken(ctx), Cell: s.cell, At: s.clock.Now(),
 	})
-	probed := make(chan []record.Part, 1)
 	go func() {
 		// Other viewers give up on an ended room whose end an outage hides. The probe must see all that was saved.
 		ctx, cancel := s.until(ctx, s.clock.Duration+lastCall+endLimit)

@@ -115,13 +115,15 @@ func NewWorker(job Job, clock record.Clock, tell func(News)) (*Worker, error) {
 	}
 	for cell, own := range job.Cells {
 		w.operators = append(w.operators, newOperator(own).In(api.OwnCell))
-		for i, url := range job.access(cell).API {
-			w.hosts[strings.TrimPrefix(url, "http://")] = scenario.Control.Node(i)
+		access := job.access(cell)
+		for i, url := range access.API {
+			w.hosts[strings.TrimPrefix(url, "http://")] = access.NameOf(i)
 		}
 	}
 	speakers := 0
 	for i, v := range w.venues {
 		switch {
+		case job.Scenario.Backbone != nil: // Its speakers need no loop.
 		case w.dealt.holds(i) && (v.group.Stock() || !job.Spare.IsValid()): // Sockets of its own make a speaker costlier for its loop.
 			speakers += 2 * v.speakers
 		case w.dealt.holds(i):
@@ -193,7 +195,9 @@ func (w *Worker) ReadBack(ctx context.Context, patience time.Duration) {
 		})
 	}
 	_ = reading.Wait() // a failure to read is part of the record
-	w.readTracks(ctx, grew)
+	if w.job.Scenario.Backbone == nil {
+		w.readTracks(ctx, grew)
+	}
 }
 
 // judge takes the record of a room whose clients have stopped.

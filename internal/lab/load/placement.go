@@ -24,7 +24,7 @@ func (w *Worker) trackMixers(ctx context.Context, cell int) {
 	}
 	// Were all shards to ask at one moment, the lists would hold up the cell's other answers.
 	turn := lookEvery * time.Duration(w.job.Shard.Index) / time.Duration(max(1, w.job.Shard.Of))
-	for at := -lookAhead - turn; at < w.clock.Duration; at += lookEvery {
+	for at := -lookAhead - turn; at < w.clock.Duration && w.job.Scenario.Backbone == nil; at += lookEvery {
 		looks = append(looks, at)
 	}
 	slices.Sort(looks)

@@ -133,14 +133,17 @@ func Speakers(s *scenario.Scenario) (n int) {
 
 // Workers returns how many processes the job's shard needs, if each may open so many files.
 func (j Job) Workers(files int) int {
-	s, dealt, needed := j.Scenario, j.hand(), 0
+	s, dealt, needed, each := j.Scenario, j.hand(), 0, filesPerSpeaker
+	if s.Backbone != nil {
+		each = 1
+	}
 	for i, v := range plan(s) {
 		if j.Spread && v.viewers > crowd {
 			ours, _ := dealt.rank(v.viewers)
 			needed, v.viewers = needed+filesPerViewer*ours, 0
 		}
 		if _, ours := dealt.rank(i); ours {
-			needed += filesPerSpeaker*v.mostSpeakers(s.Ramp+s.Duration) + filesPerViewer*(v.viewers+1)
+			needed += each*v.mostSpeakers(s.Ramp+s.Duration) + filesPerViewer*(v.viewers+1)
 		}
 	}
 	// A fifth is left for rooms that overlap their successors, and for audiences that fall unevenly.

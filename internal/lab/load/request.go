@@ -12,7 +12,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/lab/cluster"
 	"kiteline.dev/kiteline/internal/lab/record"
-	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/wire/api"
 )
 
@@ -24,7 +23,7 @@ func newOperator(access cluster.Access) *api.Client {
 		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
 		MaxIdleConnsPerHost: 128,
 	}
-	return api.NewClient(access.API, access.AdminToken, &http.Client{Transport: tracer{access.API, quarantineRoute{transport}}})
+	return api.NewClient(access.API, access.AdminToken, &http.Client{Transport: tracer{access, quarantineRoute{transport}}})
 }
 
 // A trail lists the control nodes that one request has tried.
@@ -37,15 +36,15 @@ type trailKey struct{}
 
 // A tracer adds to the trail in each request's context.
 type tracer struct {
-	urls []string
-	next http.RoundTripper
+	access cluster.Access
+	next   http.RoundTripper
 }
 
 func (t tracer) RoundTrip(r *http.Request) (*http.Response, error) {
 	if trail, ok := r.Context().Value(trailKey{}).(*trail); ok {
-		index := slices.IndexFunc(t.urls, func(url string) bool { return strings.HasSuffix(url, "//"+r.URL.Host) })
+		index := slices.IndexFunc(t.access.API, func(url string) bool { return strings.HasSuffix(url, "//"+r.URL.Host) })
 		trail.mu.Lock()
-		trail.nodes = append(trail.nodes, scenario.Control.Node(index))
+		trail.nodes = append(trail.nodes, t.access.NameOf(index))
 		trail.mu.Unlock()
 	}
 	return t.next.RoundTrip(r)

@@ -65,9 +65,10 @@ type show struct {
 	record *record.Room
 	draw   *rand.Rand
 
-	control *api.Client     // with the operator's token, staying with one control node
-	sites   []api.RelaySite // as the opening listed them
-	seats   room.Seats      // as the answers have left them
+	control *api.Client      // with the operator's token, staying with one control node
+	sites   []api.RelaySite  // as the opening listed them
+	named   api.ControlNodes // the control nodes that the service named for the room
+	seats   room.Seats       // as the answers have left them
 	people  map[room.Speaker]*person
 	talking sync.WaitGroup
 	offAir  context.Context // ends when the room's speakers are to stop
@@ -137,7 +138,7 @@ func (s *show) createInSomeCell(ctx context.Context, wish api.NewRoom) (created 
 
 // createInService asks any control node. A refusal speaks for every cell, so refusals are filed under each in turn.
 func (s *show) createInService(ctx context.Context, wish api.NewRoom) (api.CreatedRoom, error) {
-	via := s.draw.IntN(len(s.job.Cells) * s.job.Scenario.Cluster[scenario.Control])
+	via := s.draw.IntN(len(s.job.Cells) * (s.job.Scenario.Cluster[scenario.Control] + s.job.Scenario.Cluster[scenario.API]))
 	s.control, s.cell = s.service.Via(via), s.index%len(s.job.Cells)
 	created, err := s.control.CreateRoom(ctx, wish)
 	for cell := range s.job.Cells {
@@ -167,6 +168,7 @@ func (s *show) run(ctx context.Context, ends record.Time) {
 
 	asking, cancel := s.until(ctx, s.clock.Duration+lastCall)
 	defer cancel()
+	s.askForControl(asking)
 	s.change(asking, room.Change{Op: room.Join, Speaker: room.Host, By: room.Host})
 	for range s.venue.speakers - 1 {
 		if join, ok := s.invite(asking); ok {
@@ -185,8 +187,10 @@ func (s *show) run(ctx context.Context, ends record.Time) {
 	s.change(asking, room.Change{Op: room.End, By: s.seats.HostNow()})
 
 	time.AfterFunc(farewell, silence)
-	s.keepTokens()
-	s.announce(ctx, News{Venue: s.index, Name: s.record.Name, Ended: true})
+	if s.isFollowed() {
+		s.keepTokens()
+		s.announce(ctx, News{Venue: s.index, Name: s.record.Name, Ended: true})
+	}
 	s.clients.Go(func() {
 		s.record.Feed = <-probed
 		s.talking.Wait()
@@ -224,21 +228,37 @@ func (s *show) speak(who room.Speaker, p *person) {
 	observer.Suffers(network)
 	observer.CountIn(&s.ramp)
 	cfg := speaker.Config{
-		Control: s.job.access(s.cell).API, Token: p.token, Room: s.record.ID, Speaker: who, Sites: s.sites,
+		Control: s.named.Control, Fallback: s.named.Fallback, Token: p.token, Room: s.record.ID, Speaker: who, Sites: s.sites,
 		Profile: feed.Profile(s.job.Scenario.Profile), Talking: s.venue.group.Talking, Seed: seed, Stubborn: true,
 		Stock: s.venue.group.Stock(), Link: s.locate(observer, network), Observer: observer, Traced: true,
 	}
 	var ctx context.Context
 	ctx, p.stop = context.WithCancel(s.offAir)
+	speak := func() error { return s.pool.Speak(ctx, cfg) }
+	if s.job.Scenario.Backbone != nil {
+		speak = func() error { return s.standIn(ctx, who, cfg.Token, observer) }
+	}
 	s.talking.Go(func() {
 		s.counts.speakers.Add(1)
 		defer s.counts.speakers.Add(-1)
 		// A room with a short life may end before its speakers have reached it.
-		if err := s.pool.Speak(ctx, cfg); err != nil && ctx.Err() == nil && api.CodeOf(err) != api.Ended {
+		if err := speak(); err != nil && ctx.Err() == nil && api.CodeOf(err) != api.Ended {
 			slog.Warn("a speaker gave up", "room", s.record.Name, "speaker", who, "err", err)
 		}
 	})
 }
+
+// askForControl finds the URLs that the room's speakers are given. With API nodes, it is for the service to name them.
+func (s *show) askForControl(ctx context.Context) {
+	if s.named.Control = s.job.access(s.cell).API; s.job.Scenario.Cluster[scenario.API] == 0 {
+		return
+	}
+	if detail, err := s.control.Room(ctx, s.record.ID); err == nil {
+		s.named = api.ControlNodes{Control: detail.Control, Fallback: detail.Fallback}
+	}
+}
+
+func (s *show) isFollowed() bool { return s.job.Scenario.Backbone.Follows(string(s.record.ID)) }
 
 func (s *show) hasOddGuest() bool {
 	for who, p := range s.people {

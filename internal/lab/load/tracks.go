@@ -30,6 +30,14 @@ const (
 	tracksPatience = 20 * time.Second
 )
 
+// trackReaders returns how many rooms' tracks a worker downloads at once. A control node sends 64 downloads at a time, and ends one
+// for each further one, whose room is then read again from its start. So the shards of a large cell share one allowance.
+func (j Job) trackReaders() int {
+	const inCell, fewest = 220, 2
+	shardsInCell := max(1, j.Shard.Of/len(j.Cells))
+	return min(readers, max(fewest, inCell/shardsInCell))
+}
+
 // readTracks reads back the speakers' saved tracks of the worker's rooms, and what their probes missed of the feeds' ends. Rooms that
 // lack a frame are read again after handInTime, for as long as that brings any more, or one of their feeds has yet to end.
 func (w *Worker) readTracks(ctx context.Context, grew func()) {
@@ -42,7 +50,7 @@ func (w *Worker) readTracks(ctx context.Context, grew func()) {
 	for {
 		var gained, lacks, unfinished atomic.Bool
 		var reading errgroup.Group
-		reading.SetLimit(readers)
+		reading.SetLimit(w.job.trackReaders())
 		for a, count := range lacking {
 			if *count == 0 {
 				continue

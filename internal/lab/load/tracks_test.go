@@ -6,6 +6,7 @@ import (
 
 	"github.com/pion/rtp/codecs"
 
+	"kiteline.dev/kiteline/internal/lab/cluster"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/synthetic"
@@ -63,6 +64,15 @@ func TestOnlyIntactFramesWithTheirKeyframeCountAsSaved(t *testing.T) {
 		got := saved.Of(test.of).Playable
 		if !slices.Equal(got[rtc.Audio], test.audio) || !slices.Equal(got[rtc.Video], test.video) || (saved.Failure != "") != test.fails {
 			t.Errorf("%s: %v can be played, and the failure is %q", name, got, saved.Failure)
+		}
+	}
+}
+
+func TestTheShardsOfALargeCellShareItsDownloads(t *testing.T) {
+	for _, test := range []struct{ shards, cells, want int }{{0, 1, 16}, {6, 2, 16}, {27, 1, 8}, {135, 5, 8}, {300, 1, 2}} {
+		job := Job{Shard: Share{Of: test.shards}, Cells: make([]cluster.Access, test.cells)}
+		if got := job.trackReaders(); got != test.want {
+			t.Errorf("a worker reads %d rooms at once, want %+v", got, test)
 		}
 	}
 }

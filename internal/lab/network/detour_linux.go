@@ -31,8 +31,8 @@ type tunnel struct {
 }
 
 const (
-	// tunnelMTU makes a wire's loss a share of ordinary packets, not of the huge ones that the segment carries.
-	tunnelMTU = 1500
+	// wireMTU makes a wire's loss a share of ordinary packets, not of the huge ones that the segment carries.
+	wireMTU = 1500
 	// tunnelQueue holds the bursts in which TCP sends a pack, so that only the wire loses packets.
 	tunnelQueue = 16384
 )
@@ -52,6 +52,9 @@ func (d *detours) set(p Path, wires []*Wire) error {
 	}
 	d.active.Store(key, detour{wires, p.To.stack.tunnel})
 	route.LinkIndex = p.From.stack.tunnel.device
+	if slices.ContainsFunc(wires, func(w *Wire) bool { return !w.Jumbo }) {
+		route.MTU = wireMTU
+	}
 	return p.From.stack.netlink.RouteReplace(route)
 }
 
@@ -74,7 +77,7 @@ func (d *detours) dig(s *stack) (err error) {
 	s.tunnel = &tunnel{device.Index, device.Fds[0]}
 	go d.drain(s.tunnel)
 	return errors.Join(
-		s.netlink.LinkSetMTU(device, tunnelMTU),
+		s.netlink.LinkSetMTU(device, mtu),
 		s.netlink.LinkSetTxQLen(device, tunnelQueue),
 		s.netlink.LinkSetUp(device),
 	)
@@ -83,7 +86,7 @@ func (d *detours) dig(s *stack) (err error) {
 // drain carries off what a host sends into its tunnel, for as long as the process lives.
 func (d *detours) drain(t *tunnel) {
 	const headerSize, sourceAt, destinationAt = 20, 12, 16 // of IPv4
-	buffer := make([]byte, tunnelMTU)
+	buffer := make([]byte, mtu)
 	for {
 		n, err := t.file.Read(buffer)
 		if err != nil {

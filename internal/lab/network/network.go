@@ -55,7 +55,7 @@ type Condition struct {
 }
 
 // ErrLoopback is the answer to a fault on a network that has no namespaces.
-var ErrLoopback = errors.New("regions, cut and degrade need network namespaces, which this system does not grant")
+var ErrLoopback = errors.New("regions, between_zones, cut and degrade need network namespaces, which this system does not grant")
 
 // Breakable builds a network whose paths can fail. The calling process must be alone in a new network namespace; see
 // Ways. The network vanishes with the last process in it.

@@ -12,6 +12,9 @@ import (
 
 // A Wire carries packets as one direction of a link does. Several paths may share one, and with it its capacity.
 type Wire struct {
+	// Jumbo lets packets be as large as on a healthy path. It saves the lab work on a wire that only delays them. Set it before use.
+	Jumbo bool
+
 	mu     sync.Mutex
 	fates  *link.Path
 	flying []flight // in order of arrival

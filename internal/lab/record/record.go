@@ -49,8 +49,10 @@ type Fault struct {
 	Undone Time // Never if it stayed; for a node that is restarted, when its process was started
 	Do     scenario.Action
 	Delay  time.Duration // that a slow disk adds to each sync, or a degrade to each packet
-	Share  float64       // of its nodes' CPU that a starve takes
+	Share  float64       // of its nodes' CPU that a starve or a steal takes
 	Nodes  []string
+	// Zone is set if Nodes are one whole zone of three or more. Its stores then count as one.
+	Zone   string
 	Leader string // the control node that led when the fault began; needed only if it is among Nodes
 	// Leaders, if it is set, gives the Leader for each of the scenario's cells.
 	Leaders []string
@@ -99,6 +101,8 @@ type Run struct {
 	Invalid []string
 	// Crashes describes each time that a node stopped without being told to. A run with one has not passed.
 	Crashes []string
+	// Moves counts the rooms that got another relay, standby or mixer in each second.
+	Moves map[string][]int
 	// Gauges holds evenly spaced readings of what the nodes hold, such as "relay goroutines", if it must stay flat.
 	Gauges map[string][]float64
 }

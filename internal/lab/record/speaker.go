@@ -51,13 +51,16 @@ type Speaker struct {
 	clock    Clock
 	ramp     *RampLag
 	regional *link.Regional // nil without regions
-	// unfiled frames go into Heard a second's worth at a time. One by one, each would miss the cache five times.
+	// unfiled frames go into Heard or Unplayed a second's worth at a time. One by one, each would miss the cache five times.
 	unfiled []playing
 }
 
 type playing struct {
-	frame speaker.Frame
-	at    Time
+	at       Time
+	number   uint32
+	speaker  room.Speaker
+	kind     rtc.Kind
+	unplayed bool
 }
 
 // Tracks holds a timeline for each kind of media.
@@ -109,15 +112,17 @@ func (s *Speaker) Sent(f speaker.Frame, captured, at time.Time) {
 // Delivered records when the link passed a frame on to a relay.
 func (s *Speaker) Delivered(f speaker.Frame, relay string, offered, at time.Time) {
 	s.Offered[f.Kind].Set(f.Number, s.clock.Of(offered))
-	if s.Deliveries[relay] == nil {
-		s.Deliveries[relay] = new(Tracks)
+	tracks := s.Deliveries[relay]
+	if tracks == nil {
+		tracks = new(Tracks)
+		s.Deliveries[relay] = tracks
 	}
-	s.Deliveries[relay][f.Kind].Set(f.Number, s.clock.Of(at))
+	tracks[f.Kind].Set(f.Number, s.clock.Of(at))
 }
 
 // Played records when a frame was whole and decodable.
 func (s *Speaker) Played(f speaker.Frame, at time.Time) {
-	s.unfiled = append(s.unfiled, playing{f, s.clock.Of(at)})
+	s.unfiled = append(s.unfiled, playing{s.clock.Of(at), f.Number, f.Speaker, f.Kind, false})
 }
 
 // Warm prefetches what Played reads.
@@ -126,25 +131,37 @@ func (s *Speaker) Warm() {
 	prefetch.Of(&s.unfiled)
 }
 
+// file looks up each speaker's tracks once, as long as the room has no more speakers than seats.
 func (s *Speaker) file() {
-	for _, p := range s.unfiled {
-		p.fileIn(s.Heard)
+	type found struct {
+		speaker room.Speaker
+		tracks  *Tracks
+	}
+	var heard, unplayed [16]found
+	for i := range s.unfiled {
+		p := &s.unfiled[i]
+		last, all := &heard[p.speaker%16], s.Heard
+		if p.unplayed {
+			last, all = &unplayed[p.speaker%16], s.Unplayed
+		}
+		if last.tracks == nil || last.speaker != p.speaker {
+			*last = found{p.speaker, tracksOf(all, p.speaker)}
+		}
+		last.tracks[p.kind].Set(p.number, p.at)
 	}
 	s.unfiled = s.unfiled[:0]
 }
 
-func (p playing) fileIn(speakers map[room.Speaker]*Tracks) {
-	tracks := speakers[p.frame.Speaker]
-	if tracks == nil {
-		tracks = new(Tracks)
-		speakers[p.frame.Speaker] = tracks
+func tracksOf(speakers map[room.Speaker]*Tracks, who room.Speaker) *Tracks {
+	if speakers[who] == nil {
+		speakers[who] = new(Tracks)
 	}
-	tracks[p.frame.Kind].Set(p.frame.Number, p.at)
+	return speakers[who]
 }
 
 // Undecodable records a frame that is whole, and lacks the one before it.
 func (s *Speaker) Undecodable(f speaker.Frame, at time.Time) {
-	playing{f, s.clock.Of(at)}.fileIn(s.Unplayed)
+	s.unfiled = append(s.unfiled, playing{s.clock.Of(at), f.Number, f.Speaker, f.Kind, true})
 }
 
 // ignoredGap is the longest pause within one span of discarded frames. It is longer than any frame.
@@ -153,7 +170,7 @@ const ignoredGap = 250 * time.Millisecond
 // Discarded records that a relay forwarded a frame of a speaker who is muted or gone.
 func (s *Speaker) Discarded(f speaker.Frame, relay string, at time.Time) {
 	t, source := s.clock.Of(at), Source{f.Speaker, relay}
-	playing{f, t}.fileIn(s.Unplayed)
+	s.Undecodable(f, at)
 	s.Ignored[f.Speaker], s.IgnoredFrom[source] = extend(s.Ignored[f.Speaker], t), extend(s.IgnoredFrom[source], t)
 }
 

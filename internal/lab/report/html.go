@@ -20,7 +20,7 @@ func (r *Report) WriteHTML(w io.Writer) error {
 		*Report
 		Keys   []string
 		Charts []plot
-	}{r, Promises, []plot{
+	}{r, r.judged(), []plot{
 		r.delayPlot(),
 		r.timePlot("Distance from live", "How far behind capture any viewer on a good link was. Numbers mark the faults.",
 			" s", r.Plots.Behind, 4),

@@ -25,11 +25,13 @@ type Cell struct {
 	Millicores    map[string]float64 `json:"millicores_per_room,omitempty"`
 }
 
-// Undisturbed is the verdict on those rooms of an invalid run that touched no disturbed machine. It is never a pass.
+// Undisturbed is the verdict on those rooms of a run that touched no disturbed machine. It is never a pass.
 type Undisturbed struct {
-	Disturbed []string       `json:"disturbed_machines"` // on which the lab lagged, or whose host took over a quarter in some second
-	Rooms     int            `json:"rooms"`
-	Broken    map[string]int `json:"broken"` // by promise
+	Disturbed   []string       `json:"disturbed_machines"` // on which the lab lagged, or whose host took too much
+	Rooms       int            `json:"rooms"`
+	RoomsBroken int            `json:"rooms_broken"`
+	RoomsKept   float64        `json:"rooms_kept"`
+	Broken      map[string]int `json:"broken"` // by promise
 }
 
 // A Machine holds the figures of one machine, for the judged time.
@@ -159,7 +161,7 @@ func (r *Report) WriteBreaches(w io.Writer) error {
 	}
 	var lines []line
 	var text strings.Builder
-	for _, key := range Promises {
+	for _, key := range r.judged() {
 		for _, b := range r.Promises[key].Breaches {
 			for _, e := range b.All {
 				lines = append(lines, line{e, key, b.Clause})

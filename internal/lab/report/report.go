@@ -5,19 +5,25 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 )
 
-// Promises lists the keys of the promises, in the order of docs/scenarios.md.
+// Promises lists the keys of the promises, in the order of docs/reference/scenarios.md.
 var Promises = []string{
 	"saved", "numbers", "content", "seat_order", "absent", "speaker_delay", "mix_complete", "kept", "live", "hold",
 	"calm", "capacity",
 }
 
+// judged returns the keys of the promises that the report has, which in a backbone run are not all.
+func (r *Report) judged() []string {
+	return slices.DeleteFunc(slices.Clone(Promises), func(key string) bool { return r.Promises[key] == nil })
+}
+
 // Roles lists whose costs are reported.
 var Roles = []string{"control", "relay", "mixer", "store", "edge", "lab"}
 
-// A Report is the verdict on a run. docs/scenarios.md defines each figure. Times are in milliseconds.
+// A Report is the verdict on a run. docs/reference/scenarios.md defines each figure. Times are in milliseconds.
 type Report struct {
 	Name  string `json:"name"`
 	Seed  uint64 `json:"seed"`
@@ -37,6 +43,9 @@ type Report struct {
 	RoomsKept    float64 `json:"rooms_kept"`   // the share of the others; it measures progress, and is never a pass
 	Speakers     float64 `json:"speakers"`
 	Viewers      float64 `json:"viewers"`
+
+	// RoomsMoved has, for "relay", "standby" and "mixer", how many rooms got another such node in each second of the duration.
+	RoomsMoved map[string][]int `json:"rooms_moved,omitempty"`
 
 	SpeakerDelay    Delays            `json:"speaker_delay_ms"`
 	SpeakerGapMax   float64           `json:"speaker_gap_ms_max"`
@@ -77,7 +86,8 @@ type Report struct {
 	Machines    []Machine          `json:"machines,omitempty"`
 	Millicores  map[string]float64 `json:"millicores_per_room,omitempty"`
 	Crossing    []string           `json:"crossed_the_network,omitempty"`
-	Undisturbed *Undisturbed       `json:"undisturbed,omitempty"` // if it is invalid
+	Undisturbed *Undisturbed       `json:"undisturbed,omitempty"` // if it is invalid: less the machines that lost a quarter in any second
+	Unstarved   *Undisturbed       `json:"unstarved,omitempty"`   // if it did not pass: less those that lost a quarter on average
 
 	Groups  []Group              `json:"groups"`
 	Regions []Route              `json:"regions,omitempty"`

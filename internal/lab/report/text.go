@@ -2,8 +2,10 @@ package report
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -48,6 +50,7 @@ func (r *Report) Figures() []Figure {
 	return []Figure{
 		{"load", load},
 		{"rooms kept", fmt.Sprintf("%d of %d, each judged alone", r.RoomsJudged-r.RoomsBroken, r.RoomsJudged)},
+		{"rooms moved", r.moves()},
 		{"speakers", fmt.Sprintf("audio %v, video %v, longest gap %g ms",
 			r.SpeakerDelay.Audio, r.SpeakerDelay.Video, r.SpeakerGapMax)},
 		{"viewers",
@@ -64,6 +67,23 @@ func (r *Report) Figures() []Figure {
 		{"the lab", fmt.Sprintf("sent %.3f%% of its frames, and lagged %g ms at p99", 100*r.LabSent, r.LabLag)},
 		{"the host", fmt.Sprintf("stole at most %.0f%% of a server's cores in one second", 100*r.StealMax)},
 	}
+}
+
+// moves sums up RoomsMoved.
+func (r *Report) moves() string {
+	var roles []string
+	for _, role := range slices.Sorted(maps.Keys(r.RoomsMoved)) {
+		seconds, total := r.RoomsMoved[role], 0
+		for _, moved := range seconds {
+			total += moved
+		}
+		text := fmt.Sprintf("%d to another %s", total, role)
+		if total > 0 {
+			text += fmt.Sprintf(" (from %d s on)", slices.IndexFunc(seconds, func(moved int) bool { return moved > 0 }))
+		}
+		roles = append(roles, text)
+	}
+	return cmp.Or(strings.Join(roles, ", "), "not counted")
 }
 
 func (s Spread) String() string { return fmt.Sprintf("p50 %g p99 %g ms", s.P50, s.P99) }
@@ -103,7 +123,7 @@ func (r *Report) WriteText(w io.Writer) error {
 	r.writeFaults(table)
 	r.writeMachines(table)
 	fmt.Fprintf(table, "\npromise\tverdict\tchecked\tbroken\texcused\n")
-	for _, key := range Promises {
+	for _, key := range r.judged() {
 		p, verdict := r.Promises[key], "held"
 		if !p.OK {
 			verdict = "BROKEN"
@@ -132,7 +152,7 @@ func (r *Report) writeFaults(table io.Writer) {
 }
 
 func (r *Report) writeBreaches(w io.Writer) {
-	for _, key := range Promises {
+	for _, key := range r.judged() {
 		for _, b := range r.Promises[key].Breaches {
 			fmt.Fprintf(w, "\n%s, broken %d times: %s\n", key, b.Count, b.Clause)
 			for _, e := range b.Examples {
@@ -146,9 +166,15 @@ func (r *Report) writeBreaches(w io.Writer) {
 	for _, reason := range r.Invalid {
 		fmt.Fprintf(w, "\nThe run is invalid: %s.\n", reason)
 	}
-	if u := r.Undisturbed; u != nil {
-		fmt.Fprintf(w,
-			"\n%d rooms touched none of the machines that lagged or were stolen from, %v. Broken in those rooms: %s. That is no pass.\n",
-			u.Rooms, u.Disturbed, listBroken(u.Broken))
+	r.Undisturbed.write(w, "in some second")
+	r.Unstarved.write(w, "on average")
+}
+
+// write adds nothing if u is nil. when says how a machine's steal was counted.
+func (u *Undisturbed) write(w io.Writer, when string) {
+	if u != nil {
+		fmt.Fprintf(w, "\n%d rooms touched none of the machines that lagged or lost a quarter of their CPU %s, %v.\n", u.Rooms, when, u.Disturbed)
+		fmt.Fprintf(w, "Broken in those rooms: %s. Judged alone, %d of them broke a promise. That is no pass.\n",
+			listBroken(u.Broken), u.RoomsBroken)
 	}
 }

@@ -24,16 +24,22 @@ const (
 	Skew      Action = "skew"       // its wall clock steps by the fault's By
 	Drain     Action = "drain"      // the operator asks it to hand over its rooms and stop
 	Starve    Action = "starve"     // another process takes the fault's Share of every 20 ms on each of its cores
+	Steal     Action = "steal"      // another process takes the fault's Share of each of its cores apart, in random bursts
 )
 
-var actions = []Action{Kill, PowerLoss, Pause, Cut, Degrade, Wipe, Rewind, Corrupt, SlowDisk, Skew, Drain, Starve}
+var actions = []Action{Kill, PowerLoss, Pause, Cut, Degrade, Wipe, Rewind, Corrupt, SlowDisk, Skew, Drain, Starve, Steal}
 
-// Slack is the share of its CPU that a relay must be able to lose with every promise kept.
+// Slack is the share of its CPU that a relay must be able to lose to a starve, and any node to a steal, with every promise kept.
 const Slack = 0.25
 
-// Tolerated reports whether a node of this role must bear a starve of this share as if nothing had happened. Under any
-// other starve it counts as down.
-func Tolerated(role Role, share float64) bool { return role == Relay && share <= Slack }
+// TakesCPU reports whether the action has another process take a share of its nodes' cores.
+func (a Action) TakesCPU() bool { return a == Starve || a == Steal }
+
+// Starves reports whether the action, with this share, takes so much CPU that a node of this role counts as down.
+// A node must bear any other starve or steal as if nothing had happened.
+func (a Action) Starves(role Role, share float64) bool {
+	return a.TakesCPU() && (share > Slack || a == Starve && role != Relay)
+}
 
 // Kills reports whether the action begins with a SIGKILL.
 func (a Action) Kills() bool { return a == Kill || a == PowerLoss || a == Wipe || a == Rewind }
@@ -53,7 +59,7 @@ type Fault struct {
 	OneWay bool          `yaml:"one_way"` // a cut loses only what its nodes send
 	Link   *Link         `yaml:"link"`    // of a degrade
 	By     time.Duration `yaml:"by"`      // of a slow disk or a skew
-	Share  float64       `yaml:"share"`   // of a starve
+	Share  float64       `yaml:"share"`   // of a starve or a steal
 }
 
 func (f Fault) String() string {
@@ -102,15 +108,14 @@ func (s *Scenario) weaknesses(skip int) []weakness {
 	var weak, slow []weakness
 	for i, f := range s.Faults {
 		cutOff := f.Do == Cut && (len(f.From) == 0 || slices.ContainsFunc(f.From, namesNodes))
-		for _, nodes := range f.Node {
+		for _, nodes := range s.ExpandZones(f.Node) {
 			w := weakness{nodes, f.At, f.until(), f.String()}
 			disables := f.Do.Kills() || f.Do == Corrupt || f.Do == Pause || f.Do == Drain
 			switch {
 			case i == skip:
 			case f.Do == SlowDisk:
 				slow = append(slow, w)
-			case disables || cutOff,
-				f.Do == Starve && !Tolerated(nodes.Role, f.Share):
+			case disables || cutOff || f.Do.Starves(nodes.Role, f.Share):
 				weak = append(weak, w)
 			}
 		}
@@ -143,6 +148,12 @@ func (s *Scenario) several(nodes Selector) bool {
 // checkDamage refuses a fault that could destroy the last copy of something, which no system survives.
 func (s *Scenario) checkDamage(m *mistakes, index int) {
 	f := s.Faults[index]
+	if f.Node.NamesZone() {
+		if s.checkZoneDamage(m, index); s.SurvivesAZone() {
+			return
+		}
+		f.Node = s.ExpandZones(f.Node)
+	}
 	for i, nodes := range f.Node {
 		twice := slices.ContainsFunc(f.Node[:i], func(other Selector) bool { return s.mayDiffer(nodes, other) })
 		m.unless(!twice && !s.several(nodes), "it damages several %s nodes at once", nodes.Role)

@@ -32,7 +32,7 @@ const (
 )
 
 // Roles lists the roles in the order in which a cluster starts them.
-var Roles = []Role{Control, Store, Relay, Mixer, Edge}
+var Roles = append(slices.Clone(Essential), API)
 
 // Node returns the name of node i of the role.
 func (r Role) Node(i int) string { return fmt.Sprintf("%s-%d", r, i) }
@@ -102,7 +102,7 @@ func parseSelector(text string) (Selector, error) {
 	if nodes, number, inCell := strings.Cut(text, "@"); inCell {
 		s, err := parseSelector(nodes)
 		cell, notNumber := strconv.Atoi(number)
-		if err == nil && (notNumber != nil || cell < 0 || !slices.Contains(Roles, s.Role)) {
+		if err == nil && (notNumber != nil || cell < 0 || !slices.Contains(Roles, s.Role) && s.Pick != Leader) {
 			err = fmt.Errorf("%q names no node: put a cell's number after a role's nodes, as in relay:busiest@1", text)
 		}
 		s.InCell, s.Cell = true, cell
@@ -113,17 +113,18 @@ func parseSelector(text string) (Selector, error) {
 		return Selector{Role: wholeRegion, Region: which}, nil
 	}
 	s := Selector{Role: Role(role), Pick: Pick(which)}
-	if !slices.Contains(Roles, s.Role) && s.Role != wholeCell {
+	if !slices.Contains(Roles, s.Role) && s.Role != wholeCell && s.Role != WholeZone {
 		return s, fmt.Errorf("%q does not begin with a role: use one of %v", text, Roles)
 	}
 	if index, err := strconv.Atoi(which); err == nil && index >= 0 {
 		return Selector{Role: s.Role, Index: index}, nil
 	}
 	forAnyRole := s.Pick == Any || s.Pick == Busiest || s.Pick == Zone
-	if s.Role != wholeCell && (forAnyRole || s.Pick == Leader && s.Role == Control) {
+	if forAnyRole && slices.Contains(Roles, s.Role) || s.Pick == Leader && (s.Role == Control || s.Role == WholeZone) {
 		return s, nil
 	}
-	return s, fmt.Errorf("%q names no node: use ROLE:N, ROLE:any, ROLE:busiest, ROLE:zone, control:leader, cell:N or region:NAME", text)
+	return s, fmt.Errorf("%q names no node: "+
+		"use ROLE:N, ROLE:any, ROLE:busiest, ROLE:zone, control:leader, zone:N, zone:leader, cell:N or region:NAME", text)
 }
 
 // Selectors is a list of selectors, which a file may write as a single one.

@@ -105,7 +105,7 @@ func (d *drawing) group(i int) {
 }
 
 // drawn lists the actions that need no cores of their own.
-var drawn = slices.DeleteFunc(slices.Clone(actions), func(a Action) bool { return a == Starve })
+var drawn = slices.DeleteFunc(slices.Clone(actions), Action.TakesCPU)
 
 // faults draws one fault after another, each undone before the next unless they are to overlap. Only the last may stay.
 func (d *drawing) faults() {
@@ -122,7 +122,7 @@ func (d *drawing) faults() {
 			do = Starve
 		}
 		keys, ok := d.fault(do)
-		for tries := 0; !ok && tries < 2*len(Roles); tries++ {
+		for tries := 0; !ok && tries < 2*len(Essential); tries++ {
 			keys, ok = d.fault(do)
 		}
 		if !ok {
@@ -138,13 +138,13 @@ func (d *drawing) faults() {
 
 // fault draws the nodes and the settings of an action, and reports whether a system could survive them.
 func (d *drawing) fault(do Action) (keys string, ok bool) {
-	role := pick(d, Roles...)
+	role := pick(d, Essential...)
 	// With a spare, the role can do without the node. Stores need one beside the two that hold each pack.
 	spare := d.nodes[role] >= 3 || d.nodes[role] == 2 && role != Store
 	keys = "node: " + d.selector(role, do == Kill || do == Pause)
 	switch do {
 	case Kill, PowerLoss:
-		if other := pick(d, Roles...); other != role && d.oneIn(3) {
+		if other := pick(d, Essential...); other != role && d.oneIn(3) {
 			keys = fmt.Sprintf("node: [%s, %s]", d.selector(role, false), d.selector(other, false))
 		}
 	case Cut:

@@ -34,6 +34,9 @@ type Scenario struct {
 	Flags     map[Role][]string `yaml:"flags"`      // added to the command line of each node of a role
 	Flat      bool              `yaml:"flat"`       // the run also fails if what the nodes hold grows
 	Regions   Regions           `yaml:"regions"`
+	Backbone  *Backbone         `yaml:"backbone" json:",omitempty"`
+
+	BetweenZones Link `yaml:"between_zones,omitempty"` // what befalls all that passes between nodes of two zones
 
 	Rooms  []Group `yaml:"rooms"`
 	Faults []Fault `yaml:"faults"` // in order of time
@@ -190,6 +193,7 @@ func (s *Scenario) Scaled(n int) *Scenario {
 	for i := range scaled.Rooms {
 		scaled.Rooms[i].Count = counts[i]
 	}
+	scaled.Cluster = s.clusterFor(n)
 	return &scaled
 }
 

@@ -43,6 +43,7 @@ func (s *Scenario) validate() error {
 	m.unless(s.Duration > 0, "duration is missing: say how long to judge, as in 60s")
 	s.checkCluster(m)
 	s.checkRegions(m)
+	s.checkBackbone(m)
 	m.unless(s.RoomCount() > 0, "rooms is empty: give at least one group with a count")
 	for i, g := range s.Rooms {
 		m.where = fmt.Sprintf("group %s: ", g.Name)
@@ -61,6 +62,7 @@ func (s *Scenario) validate() error {
 
 func (s *Scenario) checkCluster(m *mistakes) {
 	notNegative(m, "zones", s.Zones)
+	checkLink(m, "between_zones", s.BetweenZones)
 	notNegative(m, "node_rooms", s.NodeRooms)
 	checkKeys(m, "cluster", s.Cluster, append(slices.Clone(Roles), cellCount)...)
 	checkKeys(m, "flags", s.Flags, Roles...)
@@ -68,8 +70,11 @@ func (s *Scenario) checkCluster(m *mistakes) {
 	cells, given := s.Cluster[cellCount]
 	m.unless(!given || cells >= 1 && cells <= maxNodes, "cluster has %d cells, but needs 1 to %d", cells, maxNodes)
 	for _, role := range Roles {
-		n, most := s.Cluster[role], maxNodes/s.Cells()
-		m.unless(n >= 1 && n <= most, "cluster has %d %s nodes, but needs 1 to %d", n, role, most)
+		n, least, most := s.Cluster[role], 1, maxNodes/s.Cells()
+		if role == API {
+			least = 0
+		}
+		m.unless(n >= least && n <= most, "cluster has %d %s nodes, but needs %d to %d", n, role, least, most)
 	}
 	for _, role := range slices.Sorted(maps.Keys(s.CPUs)) {
 		notNegative(m, "cpus."+string(role), s.CPUs[role])
@@ -151,7 +156,7 @@ func checkLink(m *mistakes, key string, l Link) {
 
 func (s *Scenario) checkFault(m *mistakes, f Fault) {
 	m.unless(slices.Contains(actions, f.Do), "do is %q: use one of %v", f.Do, actions)
-	m.unless((f.Do == Starve) == (f.Share != 0), "a starve needs a `share`, and nothing else has one")
+	m.unless(f.Do.TakesCPU() == (f.Share != 0), "a starve or a steal needs a `share`, and nothing else has one")
 	m.share("share", f.Share)
 	m.unless(f.At >= 0 && f.At <= s.Duration, "it must start within the duration of %v", s.Duration)
 	if f.For != nil {
@@ -164,7 +169,9 @@ func (s *Scenario) checkFault(m *mistakes, f Fault) {
 	for _, nodes := range f.Node {
 		m.unless(!nodes.Clients(), "%v can only be named in the `from` of a cut", nodes)
 		m.unless(f.Do != Corrupt || nodes.Role == Store, "only a store can be corrupted")
-		m.unless(f.Do != Starve || s.CPUs[nodes.Role] > 0, "only a node with cores of its own can be starved: add %s to `cpus`", nodes.Role)
+	}
+	for _, nodes := range s.ExpandZones(f.Node) {
+		m.unless(!f.Do.TakesCPU() || s.CPUs[nodes.Role] > 0, "only a node with cores of its own can lose them: add %s to `cpus`", nodes.Role)
 	}
 	for _, nodes := range slices.Concat(f.Node, f.From) {
 		s.checkExists(m, nodes)
@@ -185,6 +192,10 @@ func (s *Scenario) checkExists(m *mistakes, nodes Selector) {
 		s.checkRegionHasNodes(m, nodes.Region)
 	case nodes.Role == wholeCell, nodes.Cell >= s.Cells():
 		m.unless(false, "there is no %v: the cluster's cells are numbered from 0 to %d", nodes, s.Cells()-1)
+	case nodes.Role == WholeZone:
+		m.unless(nodes.Index < s.ZoneCount(), "there is no %v: the cluster has nodes in %d zones, numbered from 0", nodes, s.ZoneCount())
+	case nodes.Role == API && s.Cluster[API] == 0:
+		m.unless(false, "there is no %v: add api to `cluster`", nodes)
 	case nodes.InCell:
 		m.unless(nodes.Pick != Numbered, "there is no %v: each cell has %d, numbered from 0", nodes, s.Cluster[nodes.Role])
 	case !nodes.Clients():

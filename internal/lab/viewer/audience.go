@@ -165,7 +165,11 @@ func (a *Audience) listing(body []byte) (*listing, error) {
 			return known.listing, nil
 		}
 	}
-	list, err := parseListing(body, a.live, a.Clock)
+	var known []stanza
+	if len(a.listings) > 0 {
+		known = a.listings[len(a.listings)-1].stanzas
+	}
+	list, err := parseListing(body, a.live, a.Clock, known...)
 	if err != nil {
 		return nil, err
 	}
@@ -175,12 +179,15 @@ func (a *Audience) listing(body []byte) (*listing, error) {
 	a.listings = append(a.listings, parsed{hash, list})
 
 	now := a.Clock.Now()
-	for _, p := range slices.Concat([]piece{{file: record.Init, path: list.init}}, list.pieces, list.segments) {
-		if a.record.Files[p.file] == nil {
-			a.record.Files[p.file], a.paths[p.file] = &record.Copies{Seen: now}, p.path
-		}
-		if p.file.Part != record.Whole && p.after.Part == 0 {
-			a.partCounts[p.file.Segment] = p.file.Part + 1
+	for _, pieces := range [...][]piece{{{file: record.Init, path: list.init}}, list.pieces, list.segments} {
+		for i := range pieces {
+			p := &pieces[i]
+			if a.record.Files[p.file] == nil {
+				a.record.Files[p.file], a.paths[p.file] = &record.Copies{Seen: now}, p.path
+			}
+			if p.file.Part != record.Whole && p.after.Part == 0 {
+				a.partCounts[p.file.Segment] = p.file.Part + 1
+			}
 		}
 	}
 	return list, nil

@@ -36,6 +36,8 @@ type client struct {
 	untried  []int
 	visits   []record.Visit
 	failure  string
+
+	firstFailure string // of those in a row
 }
 
 func (a *Audience) newClient(number int) *client {
@@ -84,6 +86,11 @@ func (c *client) get(ctx context.Context, path string, wait time.Duration, use f
 	}
 	err = fmt.Errorf("%s at %s: %w", path, c.edgeName(), err)
 	c.failure = fmt.Sprintf("at %.1fs, %v", c.audience.Clock.Now().Seconds(), err)
+	if c.failures == 0 {
+		c.firstFailure = c.failure
+	} else { // The first failure in a row says why the viewer left an edge that it was playing from.
+		c.failure += "; the first in a row was " + c.firstFailure
+	}
 	c.turn()
 	return err
 }

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ type listing struct {
 	next     record.File
 	reload   string // the path of the blocking reload for next
 	ended    bool
+
+	stanzas []stanza
 }
 
 // A piece is a part or a whole segment.
@@ -42,27 +45,44 @@ type piece struct {
 // date, which is the only sign of a new anchor.
 const openSegment = "\n#EXTINF:1,\nopen\n"
 
-// parseListing reads a media playlist that was found at base.
-func parseListing(body []byte, base *url.URL, clock record.Clock) (*listing, error) {
+// parseListing reads a media playlist that was found at base. The stanzas of an earlier one from there only save time.
+func parseListing(body []byte, base *url.URL, clock record.Clock, known ...stanza) (*listing, error) {
+	if bytes.IndexByte(body, 0) >= 0 {
+		known = nil
+	}
+	head, texts := splitAtDates(body)
 	var m playlist.Media
-	if err := m.Unmarshal(append(slices.Clip(body), openSegment...)); err != nil {
+	if err := m.Unmarshal(append(abridge(head, texts, known), openSegment...)); err != nil {
 		return nil, fmt.Errorf("the playlist is malformed: %w", err)
 	}
-	if m.Map == nil || m.Segments[0].DateTime == nil {
+	if m.Map == nil || m.Segments[0].DateTime == nil && stoodFor(m.Segments[0], known) == nil {
 		return nil, errors.New("the playlist lacks EXT-X-MAP or EXT-X-PROGRAM-DATE-TIME")
 	}
 	l := &listing{init: resolve(base, m.Map.URI), ended: m.Endlist}
 	if m.ServerControl != nil && m.ServerControl.PartHoldBack != nil && m.PartInf != nil {
 		l.holdBack, l.partTarget = *m.ServerControl.PartHoldBack, m.PartInf.PartTarget
 	}
-	l.pieces, l.segments = make([]piece, 0, 2*len(m.Segments)), make([]piece, 0, len(m.Segments))
+	l.pieces, l.segments = make([]piece, 0, len(m.Segments)+8), make([]piece, 0, len(m.Segments))
+	l.stanzas = make([]stanza, 0, len(texts))
 	var at record.Time
 	for i, s := range m.Segments {
+		if old := stoodFor(s, known); old != nil {
+			if old.whole.file.Segment != m.MediaSequence+i || len(s.Parts) > 0 {
+				return parseListing(body, base, clock)
+			}
+			l.pieces, l.segments, l.stanzas = append(l.pieces, old.pieces...), append(l.segments, old.whole), append(l.stanzas, *old)
+			at = old.whole.captured.To
+			continue
+		}
 		if s.DateTime != nil {
 			at = clock.Of(*s.DateTime)
 		}
-		l.add(m.MediaSequence+i, s, at, base, i < len(m.Segments)-1)
-		at += s.Duration
+		first, complete := len(l.pieces), i < len(m.Segments)-1
+		l.add(m.MediaSequence+i, s, at, base, complete)
+		// The i-th segment has the i-th text only if all before it were stanzas.
+		if at += s.Duration; complete && len(l.stanzas) == i && i < len(texts) && isStanza(texts[i], s) {
+			l.stanzas = append(l.stanzas, stanza{string(texts[i]), slices.Clone(l.pieces[first:]), l.segments[i]})
+		}
 	}
 	if m.Start != nil {
 		if l.startBack = -m.Start.TimeOffset; l.startBack <= 0 { // It counts from the playlist's beginning.

@@ -108,17 +108,32 @@ func (s *stage) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// pipes is a listener whose connections are in memory.
-type pipes chan net.Conn
-
-func (p pipes) Accept() (net.Conn, error) {
-	if conn, ok := <-p; ok {
-		return conn, nil
-	}
-	return nil, net.ErrClosed
+// pipes is a listener whose connections are in memory. It closes when the test ends.
+type pipes struct {
+	conns chan net.Conn
+	done  <-chan struct{}
 }
 
-func (p pipes) Close() error   { close(p); return nil }
+func (p pipes) Accept() (net.Conn, error) {
+	select {
+	case conn := <-p.conns:
+		return conn, nil
+	case <-p.done:
+		return nil, net.ErrClosed
+	}
+}
+
+func (p pipes) dial(context.Context, string, string) (net.Conn, error) {
+	near, far := net.Pipe()
+	select {
+	case p.conns <- far:
+		return near, nil
+	case <-p.done:
+		return nil, net.ErrClosed
+	}
+}
+
+func (p pipes) Close() error   { return nil }
 func (p pipes) Addr() net.Addr { return &net.TCPAddr{} }
 
 func (s *stage) audience(t *testing.T, edges ...string) *Audience {
@@ -126,16 +141,12 @@ func (s *stage) audience(t *testing.T, edges ...string) *Audience {
 	for _, name := range edges {
 		cfg.Edges = append(cfg.Edges, Edge{name, name})
 	}
-	listener, server := make(pipes), &http.Server{Handler: s}
+	listener, server := pipes{make(chan net.Conn), t.Context().Done()}, &http.Server{Handler: s}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { _ = server.Close() })
 
 	a := NewAudience(cfg)
-	a.Dial = func(context.Context, string, string) (net.Conn, error) {
-		near, far := net.Pipe()
-		listener <- far
-		return near, nil
-	}
+	a.Dial = listener.dial
 	return a
 }
 

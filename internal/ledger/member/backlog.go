@@ -39,9 +39,9 @@ type applyGuard struct {
 }
 
 // dropBacklogAtStop has a server that has not started yet apply no further entry once it is stopping.
-func dropBacklogAtStop(server *etcdserver.EtcdServer) {
+func dropBacklogAtStop(server *etcdserver.EtcdServer, wal *walTrimmer) {
 	index := unexported[cindex.ConsistentIndexer](server, "consistIndex")
-	*index = applyGuard{*index, server, new(walTrimmer)}
+	*index = applyGuard{*index, server, wal}
 }
 
 // SetConsistentApplyingIndex ends the goroutine that applies entries, if etcd is stopping. It is then between two entries and holds

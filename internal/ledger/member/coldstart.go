@@ -141,15 +141,19 @@ func (m *Member) bootstrap(
 	ctx context.Context, in *incarnation, p poll, source string, forced bool,
 ) (e *etcd, list ledger.Members, err error) {
 	cfg, from, log := m.serverConfig(in.id), in.disk.freshest, p.of[source].Log
+	entries := in.disk.log
 	if source != m.cfg.Self {
 		from = filepath.Join(m.cfg.Dir, borrowedFolder)
 		defer func() { _ = os.RemoveAll(from) }() // The next bootstrap tries again.
 		if err := cmp.Or(os.RemoveAll(from), m.borrowLog(ctx, source, p.of[source], from)); err != nil {
 			return nil, list, fmt.Errorf("copy it from there: %w", err)
 		}
+		if entries, err = readLog(from); err != nil {
+			return nil, list, fmt.Errorf("bootstrap the ledger from %s: %w", from, err)
+		}
 	}
 	next := p.nextPromise(log, in.id)
-	if err = reissue(from, cfg.DataDir, etcdMember(in.id, m.cfg.Self), next.Era*era); err == nil {
+	if err = reissue(from, entries, cfg.DataDir, etcdMember(in.id, m.cfg.Self), next.Era*era); err == nil {
 		e, err = m.start(cfg)
 	}
 	if err != nil {

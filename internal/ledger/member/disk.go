@@ -60,6 +60,7 @@ type disk struct {
 // contents is what earlier incarnations have left on a disk.
 type contents struct {
 	freshest string // The folder of the freshest log, or "" if there is none.
+	log      raftLog
 	end      position
 	unbroken bool // This process has written it.
 	damaged  bool
@@ -94,7 +95,7 @@ func (d *disk) examine() contents {
 		case log.end() == position{}:
 			d.delete(dir)
 		case log.end().compare(found.end) > 0:
-			found.freshest, found.end, found.unbroken = dir, log.end(), slices.Contains(d.written, dir)
+			found.freshest, found.log, found.end, found.unbroken = dir, log, log.end(), slices.Contains(d.written, dir)
 		}
 	}
 	if found.freshest == "" && !found.damaged {
@@ -244,15 +245,10 @@ func readLog(dir string) (_ raftLog, err error) {
 }
 
 // reissue makes, in the folder to, a provisional cluster whose only member is self.
-// It holds the whole log of the folder from, which is left as it is. Entries that
-// were not known to be committed are committed too, since any of them may have
-// been acknowledged.
-func reissue(from, to string, self membership.Member, term uint64) (err error) {
+// It holds the whole log of the folder from, which the caller has read, and which is left as it is.
+// Entries that were not known to be committed are committed too, since any of them may have been acknowledged.
+func reissue(from string, log raftLog, to string, self membership.Member, term uint64) (err error) {
 	defer catch(&err)
-	log, err := readLog(from)
-	if err != nil {
-		return err
-	}
 	draft := to + draftSuffix
 	defer func() { _ = os.RemoveAll(draft) }() // It is gone if all went well.
 	applied, err := reissueDatabase(from, draft, log.start, self)
@@ -316,12 +312,13 @@ func reissueDatabase(from, to string, start position, self membership.Member) (p
 func reissueLog(to string, old raftLog, applied position, self membership.Member, term uint64) error {
 	log := raftLog{start: applied}
 	for _, e := range old.entries {
+		if e.GetIndex() <= applied.Index {
+			continue
+		}
 		if concernsRoster(e) {
 			e = &raftpb.Entry{Term: e.Term, Index: e.Index}
 		}
-		if e.GetIndex() > applied.Index {
-			log.entries = append(log.entries, e)
-		}
+		log.entries = append(log.entries, e)
 	}
 	identity, err := proto.Marshal(&etcdserverpb.Metadata{NodeID: new(uint64(self.ID)), ClusterID: new(rand.Uint64())})
 	if err != nil {

@@ -70,6 +70,7 @@ type etcd struct {
 	tickPeriod  time.Duration // See paceTicks.
 	unused      chan struct{} // Closed once neither we nor any client will read the database again.
 	checksums   *checksummer
+	wal         walTrimmer
 	verifying   sync.Mutex
 	corrupt     atomic.Bool // The database has failed its checksum.
 }
@@ -138,7 +139,7 @@ func (m *Member) start(cfg config.ServerConfig) (_ *etcd, err error) {
 	}
 	e := &etcd{EtcdServer: server, unused: make(chan struct{}), peerHandler: etcdhttp.NewPeerHandler(cfg.Logger, server)}
 	e.checksums = keepChecksum(server)
-	dropBacklogAtStop(server)
+	dropBacklogAtStop(server, &e.wal)
 	e.stopping, e.beginStop = context.WithCancel(context.Background())
 	m.replaceDialers(e.stopping, server, e.verify)
 	server.PauseSending()
@@ -147,7 +148,7 @@ func (m *Member) start(cfg config.ServerConfig) (_ *etcd, err error) {
 	// it has closed would panic. It closes it only after its attached goroutines have ended.
 	server.GoAttach(func() { <-e.unused })
 	server.GoAttach(e.scrub)
-	server.GoAttach(func() { m.shrinkDatabase(e) })
+	server.GoAttach(func() { m.reclaim(e) })
 	return e, nil
 }
 
@@ -176,7 +177,7 @@ func (m *Member) serverConfig(id uint64) config.ServerConfig {
 		CompactionBatchLimit:    compactedPerFlush,
 		BackendBatchLimit:       writesPerFlush,
 		BackendBatchInterval:    history, // Each compaction ends in a flush, so a longer interval would change nothing.
-		MaxWALFiles:             2,
+		MaxWALFiles:             0,       // A walTrimmer deletes them.
 		MaxSnapFiles:            2,
 		// At its quota etcd raises an alarm that refuses every write, those that end rooms too, until
 		// an operator clears it by hand. Admission limits the database instead, by the space on the disks.

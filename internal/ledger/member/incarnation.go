@@ -21,6 +21,23 @@ const (
 	pollInterval = 100 * time.Millisecond
 )
 
+// A pacer spaces the steps of a return. A cold start has about ten, and every feed waits for it, so they follow each other quickly
+// while they make progress. But a member that is kept waiting, or whose steps are slow, must not keep its peers busy.
+type pacer struct {
+	progressed time.Time // when a step last did, or zero
+	woke       time.Time // when the present step was due
+}
+
+// pause waits for the next step.
+func (p *pacer) pause(ctx context.Context) {
+	wait := pollInterval
+	if time.Since(p.progressed) < 2*ledger.MaxElection {
+		wait = min(max(tick, 4*time.Since(p.woke)), pollInterval)
+	}
+	p.woke = time.Now().Add(wait)
+	clock.Sleep(ctx, wait)
+}
+
 var errNotListed = errors.New("this node is not a member of the ledger, and serves the API only; `kiteline node add` makes it one")
 
 // An incarnation is the span in which a member has one etcd ID: it waits, runs in at most one
@@ -111,8 +128,9 @@ func (m *Member) incarnate(ctx context.Context) {
 func (m *Member) wait(ctx context.Context, in incarnation) (*etcd, ledger.Members, error) {
 	var before poll
 	var removed bool
+	pace := pacer{woke: time.Now()}
 	report := obstacleLog{log: m.cfg.Log}
-	for list := in.list; ctx.Err() == nil; clock.Sleep(ctx, pollInterval) {
+	for list := in.list; ctx.Err() == nil; pace.pause(ctx) {
 		forced := m.forced.get()
 		if forced != nil {
 			list = *forced
@@ -124,6 +142,9 @@ func (m *Member) wait(ctx context.Context, in incarnation) (*etcd, ledger.Member
 		candidate, obstacle := p.candidate(before, forced != nil)
 		if candidate == "" && forced == nil && time.Since(m.started) > fetch.PeerTimeout { // Members that start together are worth a moment.
 			candidate = p.candidateOfMajority(before)
+		}
+		if p.fingerprint() != before.fingerprint() {
+			pace.progressed = time.Now() // A member has come or gone.
 		}
 		before = p
 
@@ -260,7 +281,8 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 	led, committed, saved := time.Now(), e.CommittedIndex(), in.list.Version
 	var outvoted time.Time // when too few voters last answered for an election
 	var alone time.Time    // when too few members last answered for a cold start
-	for followed := led; ctx.Err() == nil; clock.Sleep(ctx, pollInterval) {
+	pace := pacer{led, led}
+	for followed := led; ctx.Err() == nil; pace.pause(ctx) {
 		if e.Leader() != 0 {
 			followed = time.Now()
 		}
@@ -330,6 +352,7 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 			if err := m.serve(e); err != nil {
 				return err
 			}
+			pace.progressed = time.Time{}
 			m.disk.keepOnly(e.Cfg.DataDir)
 			m.cfg.Log.Info("the ledger's member has caught up, and votes", "rev", e.KV().Rev())
 		}

@@ -3,6 +3,7 @@ package member
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -33,4 +34,25 @@ func TestAShortDiskGetsBackTheSpaceOfABurstAndLosesNothing(t *testing.T) {
 	c.kill(0)
 	c.start(0)
 	c.verify(0)
+}
+
+func TestTheLogThatAColdStartMustReadStaysShort(t *testing.T) {
+	t.Parallel()
+	c := newCellOf(t, 3, 3)
+	c.write(3)
+	churn := ledger.Txn{Then: []ledger.Op{ledger.Put("large", make([]byte, 512<<10))}}
+	for range 80 {
+		c.eventually("a large write", func() bool { _, err := c.client.Do(t.Context(), churn); return err == nil })
+	}
+	c.eventually("each member's log is one file", func() bool {
+		c.write(1)
+		return !slices.ContainsFunc(c.configs, func(cfg Config) bool {
+			files, _ := filepath.Glob(filepath.Join(datadir.ToWALDir(filepath.Join(cfg.Dir, folderPrefix+"*")), "*.wal"))
+			return len(files) != 1
+		})
+	})
+	c.write(3)
+	c.kill(0, 1, 2)
+	c.start(0, 1, 2)
+	c.verify(0, 1, 2)
 }

@@ -177,6 +177,17 @@ func (l *Ledger) Watch(ctx context.Context, prefix string, apply func(ledger.Upd
 	}
 }
 
+// Hint implements [ledger.Hinter].
+func (l *Ledger) Hint(key string, changed func()) (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	go l.Watch(ctx, key, func(u ledger.Update) {
+		if u.Snapshot || slices.ContainsFunc(u.Events, func(e ledger.Event) bool { return e.Key == key }) {
+			changed()
+		}
+	})
+	return stop
+}
+
 // check applies etcd's rules on a transaction's size and on keys written twice.
 // It returns the puts and deletes that t may carry out.
 func check(t ledger.Txn, budget int) ([]ledger.Op, error) {

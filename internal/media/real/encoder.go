@@ -39,8 +39,9 @@ type encoder struct {
 	lossless flacEncoder
 
 	// These are of the last part.
-	table feed.Bundle
-	took  time.Duration
+	table     feed.Bundle
+	took      time.Duration
+	overdraft feed.Overdraft
 }
 
 func (e *encoder) Took() time.Duration { return e.took }
@@ -56,14 +57,33 @@ func (e *encoder) Encode(dst []byte, c *media.Composition) []byte {
 		return e.appendThumbnail(dst, c, out.thumbnail)
 	}
 	samples, start := e.sound(c)
-	j := job.Job{Audio: job.PackSamples(samples)}
+	if c.Overdraft != nil {
+		e.overdraft = c.Overdraft
+	}
+	j := job.Job{Audio: job.PackSamples(samples), Overdraft: e.overdraft}
 	out := e.run(c, j)
 	c.Unheard = out.audio == nil
 	audio, events := e.audioTrack(start, j.AudioFrames(), out.audio), e.events(c)
 	for rung := range e.rungs {
 		dst = e.appendRendition(dst, c.Part, events, audio, e.videoTrack(rung, c.Part, out.video[rung]))
 	}
+	e.overdraft = e.overdraftOf(c.Part)
+	c.Overdraft = e.overdraft
 	return e.appendThumbnail(e.appendRendition(dst, c.Part, events, audio), c, out.thumbnail)
+}
+
+// overdraftOf returns the overdraft of the part whose rungs are in the table.
+func (e *encoder) overdraftOf(part feed.Part) (overdraft feed.Overdraft) {
+	if part.Index() != 0 {
+		return nil
+	}
+	rate := e.format.FrameRate
+	frames := int(e.profile.Ticks(part+1, rate) - e.profile.Ticks(part, rate))
+	for rung := range e.rungs {
+		share := e.openings[rung].Peak / 8 * frames / rate
+		overdraft = append(overdraft, uint32(max(0, int(e.table[rung].Ref.Size)-share)))
+	}
+	return overdraft
 }
 
 // run has a codec do a job that has only its audio so far. The output lacks whatever no codec would make.

@@ -14,7 +14,6 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/recording/feed"
 )
@@ -281,16 +280,28 @@ func TestNoSuddenChangeOverdrawsASegmentOrHoldsItsPicture(t *testing.T) {
 }
 
 func TestASegmentThatTwoCodecsShareStaysWithinItsPeak(t *testing.T) {
-	bug := knownbug.ExpectByChance(t, "A segment in which the mixer changes can exceed its playlist's BANDWIDTH")
-	// Heavy noise begins in the segment's first half, and takes most of its budget. A busy machine may decode too little of the noise.
-	const source = "testsrc2=640x360:r=30,noise=alls=60:allf=t,drawbox=c=gray:t=fill:enable='lt(n,61)'"
-	s := newShowOf(record(t, source, "baseline", "-frames", "90"))
-	s.run(4)
-	before := len(*s.rendition(1))
-	s.run(1)
-	s.encoder.codec.stop()
-	s.encoder = s.NewEncoder().(*encoder)
-	s.run(1)
-	percent := 800 * (len(*s.rendition(1)) - before) / media.Openings(s.Engine)[1].Peak
-	bug.Measure("the segment's size, as a percentage of the peak", float64(percent), 100, 150)
+	changes := map[string]func(*show){
+		"the mixer changes": func(s *show) { s.inherited, s.encoder = s.encoder.overdraft, s.NewEncoder().(*encoder) },
+		"the codec crashes": func(s *show) { s.encoder.codec = nil },
+	}
+	// Noise begins in the segment's first half, and takes most of its budget.
+	for _, noise := range []string{"12", "60", "100"} {
+		source := "testsrc2=640x360:r=30,noise=allf=t:alls=" + noise + ",drawbox=c=gray:t=fill:enable='lt(n,61)'"
+		film := record(t, source, "baseline", "-frames", "90")
+		for name, change := range changes {
+			s := newShowOf(film)
+			s.run(4)
+			before := []int{len(*s.rendition(0)), len(*s.rendition(1))}
+			s.run(1)
+			s.encoder.codec.stop()
+			change(s)
+			s.run(1)
+			for id := range before {
+				percent := 800 * (len(*s.rendition(id)) - before[id]) / media.Openings(s.Engine)[id].Peak
+				if t.Log(noise, name, id, percent); percent >= 100 {
+					t.Errorf("with noise of %s, as %s, rendition %d takes %d%% of its peak", noise, name, id, percent)
+				}
+			}
+		}
+	}
 }

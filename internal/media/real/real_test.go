@@ -87,9 +87,10 @@ type show struct {
 	sceneState *media.Scene
 	thumbnails map[feed.Part][]byte
 	next       feed.Part
-	unheard    bool     // of the last part
-	feed       []byte   // the best rendition
-	lower      [][]byte // the others
+	inherited  feed.Overdraft // for the next part
+	unheard    bool           // of the last part
+	feed       []byte         // the best rendition
+	lower      [][]byte       // the others
 }
 
 func newShow(films ...[][][]byte) *show { return newShowWith(usualLadder, films...) }
@@ -134,6 +135,7 @@ func (s *show) run(parts int, spans ...media.Span) {
 }
 
 func (s *show) encode(c *media.Composition) {
+	c.Overdraft, s.inherited = s.inherited, nil
 	data := s.encoder.Encode(nil, c)
 	s.unheard = c.Unheard
 	for _, t := range s.encoder.Tracks() {

@@ -137,14 +137,26 @@ func overlapping() clip {
 	return c
 }
 
+// The rest of the room has no budget, and costs more on a slower host. So a twin without the costly camera takes turns with the room,
+// and its CPU time is taken off.
 func TestWorkThatHeadersHideIsChargedByItsCPUTime(t *testing.T) {
 	const parts = 10
-	s, before := newShowOf(record(t, "color=red:640x360", "vp8"), overlapping()), CPUTime()
-	s.run(parts)
-	// The extra two parts' worth is for the rest of the room, and for the frame that uses a budget up.
-	took, most := CPUTime()-before, time.Duration((parts+burstParts+2)*share(maxShares))*nanosPerMB
+	honest := record(t, "color=red:640x360", "vp8")
+	s, twin := newShowOf(honest, overlapping()), newShowOf(honest)
+	cpuOfPart := func(s *show) time.Duration {
+		before := CPUTime()
+		s.run(1)
+		return CPUTime() - before
+	}
+	var took time.Duration
+	for range parts {
+		took += cpuOfPart(s) - cpuOfPart(twin)
+	}
+	// The speaker starts with a burst's savings, and earns a share in each part after the first.
+	most := time.Duration((burstParts+parts-1)*share(maxShares)) * nanosPerMB
+	t.Logf("the costly camera took %v of at most %v", took, most)
 	if took > most || len(s.excesses) == 0 || s.refusals[0] != nil {
-		t.Errorf("the codec took %v of at most %v; the cameras were refused for %v and %v", took, most, s.refusals[0], s.excesses)
+		t.Errorf("it took too long, or the wrong camera was refused: %v and %v", s.refusals[0], s.excesses)
 	}
 }
 

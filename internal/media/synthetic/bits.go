@@ -12,27 +12,30 @@ type bitWriter struct {
 	n       uint // bits in pending; under 8 between calls
 }
 
-// put writes v in width bits, 32 at most.
-func (w *bitWriter) put(v uint32, width uint) {
-	w.pending = w.pending<<(width&63) | uint64(v)
+// put writes v in width bits, widestCode at most.
+func (w *bitWriter) put(v uint64, width uint) {
+	w.pending = w.pending<<(width&63) | v
 	w.n += width
 	// Storing every time, and keeping the whole bytes, leaves no branch to mispredict.
 	w.buf = binary.BigEndian.AppendUint64(w.buf, w.pending<<(-w.n&63))[:len(w.buf)+int(w.n/8)]
 	w.n %= 8
 }
 
-// A code is up to 32 bits.
+// widestCode leaves space in a word for the bits that are pending.
+const widestCode = 56
+
+// A code is up to widestCode bits.
 type code struct {
-	bits  uint32
+	bits  uint64
 	width uint
 }
 
 func (c code) then(d code) code {
-	return code{uint32(uint64(c.bits)<<(d.width&63)) | d.bits, c.width + d.width}
+	return code{c.bits<<(d.width&63) | d.bits, c.width + d.width}
 }
 
 // golomb returns the Exp-Golomb code for v, which is under 65,535.
-func golomb(v int) code { return code{uint32(v + 1), uint(2*bits.Len32(uint32(v+1)) - 1)} }
+func golomb(v int) code { return code{uint64(v + 1), uint(2*bits.Len64(uint64(v+1)|1) - 1)} }
 
 func signedGolomb(v int) code { return golomb(max(2*v-1, -2*v)) }
 

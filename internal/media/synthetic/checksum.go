@@ -31,10 +31,11 @@ func (c Checksum) Intact(first int64) bool { return c.total(first) == 0 }
 // total weighs the payloads' sums by 1, 3, 5 and so on. Odd weights lose no bit, and distinct ones show a swap.
 func (c Checksum) total(first int64) uint32 { return c.weighted + (1-2*uint32(first))*c.plain }
 
-func checksumOf(payloads [][]byte) (c Checksum) {
-	for i, payload := range payloads {
-		_, sum := ReadPayload(payload)
-		c.Add(int64(i), sum)
+// checksumOf adds up a frame whose first payload has its checksum at an offset.
+func checksumOf(payloads [][]byte, at int) (c Checksum) {
+	c.Add(0, sumOf(payloads[0], at))
+	for i, payload := range payloads[1:] {
+		c.Add(int64(i+1), sumOf(payload, 0))
 	}
 	return c
 }
@@ -43,15 +44,19 @@ func checksumOf(payloads [][]byte) (c Checksum) {
 // synthetic frame it also returns the shot, whose Source is otherwise 0.
 func ReadPayload(payload []byte) (shot Shot, sum uint32) {
 	shot, at := readOpening(payload)
+	return shot, sumOf(payload, at)
+}
+
+// sumOf returns what a payload adds to its frame's checksum, given the offset of that checksum in it, or 0.
+func sumOf(payload []byte, at int) uint32 {
 	if at == 0 {
-		return shot, crc32.Checksum(payload, castagnoli)
+		return crc32.Checksum(payload, castagnoli)
 	}
 	var stored uint32
 	for i, b := range payload[at:][:checksumSize] {
 		stored |= uint32(b&0x7F) << (7 * i)
 	}
-	sum = crc32.Update(crc32.Checksum(payload[:at], castagnoli), castagnoli, payload[at+checksumSize:])
-	return shot, sum - stored
+	return crc32.Update(crc32.Checksum(payload[:at], castagnoli), castagnoli, payload[at+checksumSize:]) - stored
 }
 
 // addChecksum leaves room for the checksum, which seal fills in.
@@ -62,7 +67,7 @@ func (n note) addChecksum() note {
 // seal stores the checksum that brings a frame's total to zero.
 func seal(payloads [][]byte) {
 	_, at := readOpening(payloads[0])
-	total := checksumOf(payloads).total(0)
+	total := checksumOf(payloads, at).total(0)
 	for i := range checksumSize {
 		payloads[0][at+i] |= byte(total >> (7 * i))
 	}

@@ -24,7 +24,8 @@ func TestEveryByteOfACamerasFrameCounts(t *testing.T) {
 				t.Errorf("%s: payload %d may lose its last byte", p, i)
 			}
 			for j := range payload {
-				if payload[j] ^= 1; checksumOf(payloads).Intact(0) {
+				payload[j] ^= 1
+				if _, at := readOpening(payloads[0]); checksumOf(payloads, at).Intact(0) {
 					t.Errorf("%s: byte %d of payload %d may change", p, j, i)
 				}
 				payload[j] ^= 1

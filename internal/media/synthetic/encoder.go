@@ -120,9 +120,22 @@ func (m *mixer) add(in []int16, offset int) {
 		return
 	}
 	m.silentFrom = max(m.silentFrom, offset+len(in))
+	for ; len(in) >= 4 && len(sum) >= 4; in, sum = in[4:], sum[4:] { // Four at a time, until any would clip.
+		const signs = 0x8000_8000_8000_8000
+		a, b := pack((*[4]int16)(sum)), pack((*[4]int16)(in))
+		total := (a&^signs + b&^signs) ^ (a^b)&signs
+		if (a^total)&(b^total)&signs != 0 {
+			break
+		}
+		sum[0], sum[1], sum[2], sum[3] = int16(total), int16(total>>16), int16(total>>32), int16(total>>48)
+	}
 	for i, v := range in {
 		sum[i] = int16(max(math.MinInt16, min(loudest, int32(sum[i])+int32(v))))
 	}
+}
+
+func pack(s *[4]int16) uint64 {
+	return uint64(uint16(s[0])) | uint64(uint16(s[1]))<<16 | uint64(uint16(s[2]))<<32 | uint64(uint16(s[3]))<<48
 }
 
 // appendSound appends a part's samples as FLAC, one frame beside each picture,
@@ -156,7 +169,7 @@ func (n note) addFrame(f *Frame) note {
 func (n note) addPart(p feed.Profile, c *media.Composition) note {
 	n = n.add(uint64(slices.Index(profiles, p)), uint64(c.Part), uint64(len(c.Spans)))
 	for _, s := range c.Spans {
-		n = n.add(uint64(s.Seat)).addTag(s.Sound.Origin.(FrameTag)).add(uint64(s.Offset), uint64(s.From), uint64(s.Len))
+		n = n.add(uint64(s.Seat)).addTag(*s.Sound.Origin.(*FrameTag)).add(uint64(s.Offset), uint64(s.From), uint64(s.Len))
 	}
 	return n
 }

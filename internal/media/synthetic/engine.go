@@ -38,7 +38,7 @@ func NewEngine(p feed.Profile) media.Engine {
 func (e *engine) Init() []byte                        { return e.init }
 func (e *engine) SampleRate() int                     { return SampleRate }
 func (e *engine) NewVideoDecoder() media.VideoDecoder { return &videoDecoder{} }
-func (e *engine) NewAudioDecoder() media.AudioDecoder { return audioDecoder{} }
+func (e *engine) NewAudioDecoder() media.AudioDecoder { return &audioDecoder{} }
 func (e *engine) NewEncoder() media.Encoder           { return newEncoder(e.profile) }
 
 // A picture is a decoded frame. Its pixels follow from the frame tag.
@@ -48,7 +48,10 @@ type picture struct {
 	work  uint64
 }
 
-type videoDecoder struct{ last picture }
+type videoDecoder struct {
+	last     picture
+	pictures slab[picture]
+}
 
 var (
 	errBrokenChain = errors.New("a delta frame does not follow the frame before it")
@@ -57,7 +60,7 @@ var (
 
 func (d *videoDecoder) Decode(_ media.Codec, payloads [][]byte) (media.Picture, error) {
 	shot, checksumAt := readOpening(payloads[0])
-	if checksumAt != 0 && !checksumOf(payloads).Intact(0) {
+	if checksumAt != 0 && !checksumOf(payloads, checksumAt).Intact(0) {
 		return nil, errDamaged
 	}
 	if shot.Source == 0 {
@@ -73,15 +76,19 @@ func (d *videoDecoder) Decode(_ media.Codec, payloads [][]byte) (media.Picture, 
 	}
 	p.work = decodeWork(p.work, p.Source, p.Index)
 	d.last = p
-	return &p, nil
+	return d.pictures.keep(p), nil
 }
 
-type audioDecoder struct{}
+type audioDecoder struct {
+	samples slab[int16]
+	tags    slab[FrameTag]
+}
 
-func (audioDecoder) Decode(payload []byte, opus bool) (media.Sound, error) {
+func (d *audioDecoder) Decode(payload []byte, opus bool) (media.Sound, error) {
 	if opus || len(payload) == 0 || len(payload) > longestPacket {
 		return media.Sound{}, fmt.Errorf("%d bytes are no G.711 packet", len(payload))
 	}
 	frameTag, _ := ReadSound(payload)
-	return media.Sound{PCM: expand(make([]int16, len(payload)), payload), Origin: frameTag}, nil
+	pcm := d.samples.take(len(payload), max(1, longestFrame/len(payload)))
+	return media.Sound{PCM: expand(pcm, payload), Origin: d.tags.keep(frameTag)}, nil
 }

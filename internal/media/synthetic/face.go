@@ -88,6 +88,9 @@ var (
 // largestFace is in macroblocks.
 const largestFace = 7
 
+// portraitSide is that of every portrait's image, in pixels. A smaller portrait leaves the rest of it blank.
+const portraitSide = (largestFace + 2) * mbSize
+
 // portraits holds each look at each size, drawn when first needed.
 var portraits = func() (p [looks + 1][largestFace + 1]func() *image.YCbCr) {
 	for l := range p {
@@ -109,7 +112,7 @@ func drawPortrait(l look, size int) *image.YCbCr {
 		inks[i] = toColour(d.rgb)
 	}
 	side, radius := size+2*mbSize, float64(size)/2
-	img := image.NewYCbCr(image.Rect(0, 0, side, side), image.YCbCrSubsampleRatio420)
+	img := image.NewYCbCr(image.Rect(0, 0, portraitSide, portraitSide), image.YCbCrSubsampleRatio420)
 	for py := range side {
 		for px := range side {
 			x := math.Abs(float64(2*px+1-side)) / 2 / radius

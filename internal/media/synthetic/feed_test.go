@@ -112,7 +112,7 @@ func TestTheReaderCatchesALyingFeed(t *testing.T) {
 		want string
 	}{
 		{name: "a sound that is not the one named", want: "not the mix", lie: func(c *media.Composition) {
-			loud(c).Sound.Origin = FrameTag{Source: 7}
+			loud(c).Sound.Origin = &FrameTag{Source: 7}
 		}},
 		{name: "one sample off", want: "not the mix", lie: func(c *media.Composition) { loud(c).Sound.PCM[100] += 4 }},
 		{name: "one pixel off", want: "not the picture", edit: func(b []byte) []byte {

@@ -98,7 +98,7 @@ func (w *nalWriter) keyHeader(id uint8) {
 // deltaHeader opens a P slice, the depth-th since a keyframe.
 func (w *nalWriter) deltaHeader(depth int) {
 	w.put(0b1_00110_1, 7) // from the first macroblock, type P, our PPS
-	w.put(uint32(uint8(depth)), 8)
+	w.put(uint64(uint8(depth)), 8)
 	w.put(0b000_1_010, 7) // default references, marking and quantizer, no deblocking
 }
 
@@ -121,60 +121,67 @@ const (
 // prediction. A raw neighbour, above or to the left, changes one code table.
 func (w *nalWriter) flatMacroblock(from prediction, was, is colour, besideRaw bool) {
 	luma, cb, cr := int(is.y)-int(was.y), (int(is.cb)-int(was.cb))/2, (int(is.cr)-int(was.cr))/2
-	tinted := cb != 0 || cr != 0
+	tinted, kind := cb != 0 || cr != 0, 1+int(from)
 	if tinted {
-		w.unsigned(5 + int(from))
-	} else {
-		w.unsigned(1 + int(from))
+		kind += 4
 	}
-	w.unsigned(int(fromGrey - from)) // Chroma numbers its predictions the other way round.
-	w.signed(0)                      // The quantizer stays.
-
+	// Chroma numbers its predictions the other way round, and the quantizer stays.
+	header := golomb(kind).then(golomb(int(fromGrey - from))).then(signedGolomb(0))
 	if besideRaw {
-		w.coefficient(luma, code{0b000011, 6}, code{0b000000, 6})
+		w.putCode(header.then(coefficient(luma, code{0b000011, 6}, code{0b000000, 6})))
 	} else {
-		w.coefficient(luma, code{0b1, 1}, code{0b000101, 6})
+		w.putCode(header.then(coefficient(luma, code{0b1, 1}, code{0b000101, 6})))
 	}
 	if tinted {
-		w.coefficient(cb, code{0b01, 2}, code{0b000111, 6})
-		w.coefficient(cr, code{0b01, 2}, code{0b000111, 6})
+		w.putCode(coefficient(cb, code{0b01, 2}, code{0b000111, 6}))
+		w.putCode(coefficient(cr, code{0b01, 2}, code{0b000111, 6}))
 	}
 }
 
-// sameMacroblock is flatMacroblock for most of a picture: as on its left, with no raw neighbour.
-func (w *nalWriter) sameMacroblock() { w.put(0b011_010_1_1, 8) }
+// sameMacroblocks is flatMacroblock for most of a picture: n that are as on their left, with no raw neighbour.
+func (w *nalWriter) sameMacroblocks(n int) {
+	const same, most = 0b011_010_1_1, widestCode / 8
+	for ; n > 0; n -= most {
+		width := uint(8 * min(n, most))
+		w.put(same*0x01010101010101>>(widestCode-width), width)
+	}
+}
 
-// coefficient writes a CAVLC block that has at most its first coefficient, given
+// coefficient returns a CAVLC block that has at most its first coefficient, given
 // the tokens for none and for one. The level is never 1 or -1, which have a
 // syntax of their own: see toColour.
-func (w *nalWriter) coefficient(level int, none, one code) {
+func coefficient(level int, none, one code) code {
 	if level == 0 {
-		w.putCode(none)
-		return
+		return none
 	}
-	w.putCode(one)
-	switch n := uint32(max(2*level-4, -2*level-3)); {
+	switch n := uint64(max(2*level-4, -2*level-3)); {
 	case n < 14:
-		w.put(1, uint(n)+1)
+		one = one.then(code{1, uint(n) + 1})
 	case n < 30:
-		w.put(1<<4|(n-14), 15+4)
+		one = one.then(code{1<<4 | (n - 14), 15 + 4})
 	default:
-		w.put(1<<12|(n-30), 16+12)
+		one = one.then(code{1<<12 | (n - 30), 16 + 12})
 	}
-	w.put(1, 1) // No zeros come before it.
+	return one.then(code{1, 1}) // No zeros come before it.
 }
 
 // A vector is a displacement in whole pixels.
 type vector struct{ x, y int16 }
 
-// movedMacroblock writes, after some unchanged ones, a macroblock that is a copy
-// of what lay at v from it in the frame before. Its three neighbours predict v.
-func (w *nalWriter) movedMacroblock(skipped int, v, left, above, aboveRight vector) {
+// movedMacroblock writes, after some unchanged ones, a macroblock that is a copy of another place in the frame before.
+func (w *nalWriter) movedMacroblock(skipped int, move code) {
+	w.putCode(golomb(skipped))
+	w.putCode(move)
+}
+
+// moveCode returns the code of a macroblock that is a copy of what lay at v from it. Its three neighbours predict v.
+func moveCode(v, left, above, aboveRight vector) code {
 	dx, dy := v.x-median(left.x, above.x, aboveRight.x), v.y-median(left.y, above.y, aboveRight.y)
 	// The lone bits say that the type is P_L0_16x16, and that there is no residual.
-	w.putCode(golomb(skipped).then(code{1, 1}))
-	w.putCode(signedGolomb(4 * int(dx)))
-	w.putCode(signedGolomb(4 * int(dy)).then(code{1, 1}))
+	return code{1, 1}.then(signedGolomb(4 * int(dx))).then(signedGolomb(4 * int(dy))).then(code{1, 1})
 }
+
+// predictedMove is the code of a macroblock whose vector is that which its neighbours predict.
+var predictedMove = moveCode(vector{}, vector{}, vector{}, vector{})
 
 func median(a, b, c int16) int16 { return max(min(a, b), min(max(a, b), c)) }

@@ -140,8 +140,14 @@ var expanded = func() (table [256]int16) {
 // expand decodes a payload into the start of pcm, and returns that part of it.
 func expand(pcm []int16, payload []byte) []int16 {
 	pcm = pcm[:len(payload)]
+	rest := pcm
+	for ; len(payload) >= 8; payload, rest = payload[8:], rest[8:] { // The loop's own steps would cost as much as the samples.
+		in, out := (*[8]byte)(payload), (*[8]int16)(rest)
+		out[0], out[1], out[2], out[3] = expanded[in[0]], expanded[in[1]], expanded[in[2]], expanded[in[3]]
+		out[4], out[5], out[6], out[7] = expanded[in[4]], expanded[in[5]], expanded[in[6]], expanded[in[7]]
+	}
 	for i, b := range payload {
-		pcm[i] = expanded[b]
+		rest[i] = expanded[b]
 	}
 	return pcm
 }

@@ -6,7 +6,7 @@
 // carries a FrameTag, from which its picture or its samples follow. The Engine pays
 // a fixed work for every frame in place of a codec's, and writes a feed that
 // names its inputs. A Reader proves that a feed holds what it names, and nothing
-// else. docs/mixer.md has the format.
+// else. docs/design/mixer.md has the format.
 package synthetic
 
 import (
@@ -35,7 +35,7 @@ const (
 	keyWeight = 4
 )
 
-// rates are what docs/scenarios.md fixes for a profile, and the scenery that fits them.
+// rates are what docs/reference/scenarios.md fixes for a profile, and the scenery that fits them.
 type rates struct {
 	cameraBits int // per second
 	feedBits   int // per second, at least

@@ -1,6 +1,6 @@
 package synthetic
 
-// The fixed work of docs/scenarios.md, which stands in for a codec's.
+// The fixed work of docs/reference/scenarios.md, which stands in for a codec's.
 const (
 	// DecodeUnits is the price of one speaker's frame, whether or not it is shown.
 	DecodeUnits = 10

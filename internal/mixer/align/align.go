@@ -212,8 +212,10 @@ func (a *Aligner) videoFrom(s *speaker, end clock.Time) (from clock.Time) {
 // Receive takes a run. It does not ask for a seat, since
 // a relay may have learned of one before we have.
 func (a *Aligner) Receive(run leftover.Copy) {
-	if a.arena.put(run) {
+	if a.arena.put(&run); a.arena.unsorted > maxUnsorted || a.arena.bytes > maxTurn {
 		a.sortArena()
+	}
+	if a.arena.bytes > maxTurn {
 		a.rotateArena()
 	}
 }
@@ -271,8 +273,11 @@ func (a *Aligner) Earliest(after clock.Time) clock.Time {
 // the cursors past it. The result is valid until the next call.
 func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.Composition {
 	a.sortArena()
-	defer a.rotateArena()
 	g := a.newGrid(part, at)
+	if turnedAt := a.arena.turnedAt; turnedAt <= at.Add(g.length()) || turnedAt > now { // The clock may have been set back.
+		a.arena.turnedAt = now
+		defer a.rotateArena()
+	}
 	c := a.Blank(part, at)
 	for seat := range a.intervals {
 		cur := &a.cursors[seat]
@@ -291,6 +296,7 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 			s.estimator.Observe(rtc.Video, cur.video.Bounds)
 			s.estimator.Observe(rtc.Audio, cur.audio.Bounds)
 		}
+		s.warmOutput(c)
 		s.decode(g, &a.report)
 		a.dropMuted(s, seat, onAirInterval.since)
 		end := at.Add(g.length())
@@ -375,6 +381,9 @@ func (g *grid) offFrame(t clock.Time) time.Duration {
 }
 
 func (g *grid) length() time.Duration { return time.Duration(g.frames) * g.interval }
+
+// horizon returns the time after which no packet can bear on the part, even if the estimator moves it as far as it may.
+func (g *grid) horizon() clock.Time { return g.at.Add(g.length() + g.lookaheadTime() + stale) }
 
 // samplesIn rounds to microseconds first, so that no wrong time can overflow.
 func (g *grid) samplesIn(d time.Duration) int {

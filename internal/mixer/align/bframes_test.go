@@ -20,7 +20,7 @@ func TestBFramesArePlacedInTheOrderOfTheirDecoding(t *testing.T) {
 			Video: true, Seq: int64(seq), Time: shown * media.VideoClockRate / 25, Bounds: stamp, Payload: []byte{1},
 		}, start.Capture)
 	}
-	in.place(new(capture.Estimator), fit{tolerance: maxDoubt})
+	in.place(new(capture.Estimator), fit{tolerance: maxDoubt}, notDue)
 	for _, p := range in.packets {
 		if off := p.placed.Capture.Sub(p.Capture); off.Abs() > 2*time.Millisecond || p.placed.Unbounded {
 			t.Errorf("frame %d is placed %v from its stamp: %+v", p.Seq, off, p.placed)

@@ -46,7 +46,7 @@ func (l *layer) continuesWithin(from, to clock.Time) bool {
 // them: one that is too late to be shown is still needed by the next. Frames
 // behind a gap stay, until it is filled or a keyframe passes them.
 func (l *layer) decode(to *speaker, g *grid, report *Report) {
-	l.place(&to.estimator, g.videoFit())
+	l.place(&to.estimator, g.videoFit(), g.horizon())
 	to.placeByHandover(&l.inbox, g.videoFit())
 	l.skipStale(g.at.Add(-stale))
 	packets, due, done := l.packets, l.due(g.frame(g.frames-1).Add(g.window)), 0
@@ -114,7 +114,12 @@ func (l *layer) decodeFrame(packets []packet, to *speaker, g *grid, report *Repo
 	}
 	to.credit[l.Layer]--
 	l.payloads = l.payloads[:0]
-	for _, p := range packets {
+	key := -1
+	for i := range packets {
+		p := &packets[i]
+		if p.Key && key < 0 {
+			key = i
+		}
 		if len(p.Payload) > 0 {
 			l.payloads = append(l.payloads, p.Payload)
 		}
@@ -132,7 +137,7 @@ func (l *layer) decodeFrame(packets []packet, to *speaker, g *grid, report *Repo
 	}
 	report.Decoded++
 	first := &packets[0]
-	if key := slices.IndexFunc(packets, func(p packet) bool { return p.Key }); key >= 0 {
+	if key >= 0 {
 		if l.keyed = first.placed.Capture; l.Layer != trunk.OnlyLayer {
 			size := rtc.FrameSize(first.Codec(), packets[key].Payload)
 			l.area = size.X * size.Y

@@ -80,6 +80,9 @@ func insert[T interface{ captured() clock.Time }](list []T, item T) []T {
 	for i > 0 && list[i-1].captured() > item.captured() {
 		i--
 	}
+	if i == len(list) {
+		return append(list, item)
+	}
 	return slices.Insert(list, i, item)
 }
 

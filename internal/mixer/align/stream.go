@@ -23,6 +23,9 @@ const (
 	stale = time.Second
 	// maxReordering, in ticks, is how far a B-frame may precede the frame before it. That is 16 frames at 25 a second.
 	maxReordering = 16 * media.VideoClockRate / 25
+	// longQueue is how many parts' worth of packets an inbox must hold, for it to be cheaper to leave them where they are
+	// than to move them up after each part.
+	longQueue = 6
 	// notDue is the place of a packet that waits for a later one to show its age.
 	notDue = clock.Time(math.MaxInt64 / 2)
 )
@@ -61,21 +64,34 @@ func (in *inbox) add(p *trunk.Packet, composed clock.Time) (dropped int) {
 			in.reordered = true
 		}
 	}
-	in.packets = slices.Insert(in.packets, i, packet{Packet: *p})
+	in.packets = slices.Grow(in.packets, 1)[:len(in.packets)+1]
+	if i < len(in.packets)-1 {
+		copy(in.packets[i+1:], in.packets[i:])
+	}
+	added := &in.packets[i]
+	added.Packet, added.home, added.placed = *p, inFresh, p.Bounds
 	return dropped
 }
 
 // drop is done with the first n packets, and with any missing among them.
 func (in *inbox) drop(n int) {
-	if n > 0 {
-		in.next = in.packets[n-1].Seq + 1
+	if n == 0 {
+		return
+	}
+	if in.next = in.packets[n-1].Seq + 1; len(in.packets) < longQueue*n {
 		in.packets = slices.Delete(in.packets, 0, n)
+	} else {
+		clear(in.packets[:n])
+		in.packets = in.packets[n:]
 	}
 }
 
 // place has the speaker's estimator place each waiting packet, by all that has come so far.
 // Whatever may be too far from its place is left out of the mix.
-func (in *inbox) place(e *capture.Estimator, f fit) {
+//
+// A packet that its relay has dated after the horizon keeps those bounds for now. No place near enough to them could be
+// in this part, and a room that is behind would otherwise place its whole backlog again for each part.
+func (in *inbox) place(e *capture.Estimator, f fit, horizon clock.Time) {
 	if len(in.packets) == 0 {
 		return
 	}
@@ -87,6 +103,10 @@ func (in *inbox) place(e *capture.Estimator, f fit) {
 	var next *packet // the first after p whose age is not in doubt
 	for i := len(in.packets) - 1; i >= 0; i-- {
 		p := &in.packets[i]
+		if decides := i > 0 && in.packets[i-1].MayBeFresh; p.Capture > horizon && !p.MayBeFresh && !decides {
+			p.placed, next = p.Bounds, p
+			continue
+		}
 		if p.Video && next != nil && p.Time == next.Time && p.Bounds == next.Bounds {
 			p.placed = next.placed // It is of the same frame.
 			continue
@@ -102,7 +122,7 @@ func (in *inbox) place(e *capture.Estimator, f fit) {
 		case !p.MayBeFresh:
 			next = p
 		case next == nil:
-			p.placed = capture.Bounds{Capture: notDue, Unbounded: true}
+			p.placed = capture.Bounds{Capture: notDue, Doubt: capture.Doubt{Unbounded: true}}
 		default:
 			p.placed = capture.Refresh(p.placed, next.placed.After(time.Duration(float64(p.Time-next.Time)*tick)))
 		}

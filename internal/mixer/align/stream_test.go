@@ -17,7 +17,7 @@ func TestAudioThatMayBeFreshWaitsToBePlaced(t *testing.T) {
 			var p trunk.Packet
 			p.Read(sent.Append(nil))
 			in.add(&p, origin)
-			in.place(new(capture.Estimator), audioFit)
+			in.place(new(capture.Estimator), audioFit, origin.Add(second))
 		}
 		for seq := range int64(10) {
 			receive(seq, 0, seq > 1)

@@ -31,7 +31,7 @@ type interval struct {
 
 // has reports whether a packet of the interval's stream, which was sent by some time, came before its end.
 func (in *interval) has(p *packet, sent clock.Time) bool {
-	return in.Follows(sent, p.source, p.arrived)
+	return in.Follows(sent, p.origin().source, p.origin().arrived)
 }
 
 func (a *air) update(now clock.Time, seats *room.Seats) {
@@ -94,7 +94,7 @@ func (a *air) intervalOf(f *flow, p *packet, slack trunk.Slack, sent clock.Time,
 	if own.has(p, sent) {
 		return own
 	}
-	if later := f.Stream.MissedReturn(&a.AirLog, f.sender.id, slack.Earliest(&p.Packet)); later != nil {
+	if later := f.Stream.MissedReturn(&a.AirLog, f.sender.id, slack.Earliest(p.read())); later != nil {
 		return &interval{Revocation: *later}
 	}
 	return own

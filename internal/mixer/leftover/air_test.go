@@ -78,7 +78,8 @@ func changeDevice(t *testing.T, since, serial uint64) {
 	send(trunk.NewStream(1, 1), capture.Bounds{Capture: frameTime(0), Error: 10 * time.Millisecond, Sender: 100_000})
 	r.want(Cut{}, "-0")
 	r.Seat(frameTime(99), &room.Seats{Version: 3, Seat: [room.MaxSeats]room.Seat{{Speaker: room.Host, Since: since}}})
-	send(trunk.NewStream(since, serial), capture.Bounds{Capture: frameTime(100), Unbounded: true, Sender: 104_000}) // Its clock is 6 s behind.
+	// Its clock is 6 s behind.
+	send(trunk.NewStream(since, serial), capture.Bounds{Capture: frameTime(100), Doubt: capture.Doubt{Unbounded: true}, Sender: 104_000})
 	r.want(Cut{}, "-0")
 	saved, err := track.Decode(r.last.Chunks[0].Data)
 	if err != nil {

@@ -1,7 +1,6 @@
 package leftover
 
 import (
-	"math"
 	"slices"
 	"sort"
 	"time"
@@ -25,27 +24,6 @@ const (
 	// maxRanges bounds what a flow remembers of the packets that it has forgotten. One that comes again after that is saved twice.
 	maxRanges = 64
 )
-
-// These stand for the number of a part in which a packet was settled or saved.
-const (
-	open      = math.MaxInt64 // in none yet
-	inherited = -1            // in one that will not be cut again
-)
-
-type packet struct {
-	trunk.Packet
-	origin
-	settledIn, savedIn int64
-	seen               clock.Time // by when we had it
-	asked              uint32     // how many questions the keeper had asked by then; see [Question]
-	mixed              bool
-	// overtaken says that it is video from a far relay's replay, or a straggler. The flow may
-	// have forgotten what the unsaved frames among those need to decode. It takes that in again.
-	overtaken bool
-	// unproven says that it was refused only for want of a slack, which another relay's copy lacks. Its original may yet come.
-	// Or it had no bounds, and its relay may send it again as a straggler. One that an offset has passed may have been refused too.
-	unproven bool
-}
 
 // A sender is what the flows of one speaker share, from one join to the next.
 type sender struct {
@@ -71,58 +49,75 @@ type flow struct {
 	overtakenAt clock.Time // when the last overtaken one came
 	area        int        // of its last keyframe, in pixels, if it is a simulcast layer
 
-	gone      []seqRange // settled, and forgotten
-	inherited seqRange   // settled by another mixer, as is the rest of the frame that the last one opens
+	gone       []seqRange // settled, and forgotten
+	goneBefore int64      // no range of gone ends later
+	inherited  seqRange   // settled by another mixer, as is the rest of the frame that the last one opens
 }
 
 func (f *flow) search(seq int64) (int, bool) {
 	i := len(f.packets)
-	if i > 0 && f.packets[i-1].Seq >= seq {
-		i = sort.Search(i, func(i int) bool { return f.packets[i].Seq >= seq })
+	if i == 0 || f.packets[i-1].seq < seq {
+		return i, false
 	}
-	return i, i < len(f.packets) && f.packets[i].Seq == seq
+	// Unless a later packet is missing, its number says where it is.
+	if back := f.packets[i-1].seq - seq; uint64(back) < uint64(i) && f.packets[i-1-int(back)].seq == seq {
+		return i - 1 - int(back), true
+	}
+	i = sort.Search(i, func(i int) bool { return f.packets[i].seq >= seq })
+	return i, i < len(f.packets) && f.packets[i].seq == seq
 }
 
-// add keeps p unless it is a duplicate. One that brings the slack which the first lacked still counts as evidence.
-func (f *flow) add(p packet, from *blocks) {
-	i, found := f.search(p.Seq)
-	if f.seen = p.seen; p.overtaken {
+// add keeps the entry p of a packet that has come, unless that is a duplicate.
+//
+// overtaken says that it is video from a far relay's replay, or a straggler. The flow may have forgotten what the
+// unsaved frames among those need to decode. It takes that in again.
+func (f *flow) add(p *packet, whole *trunk.Packet, overtaken bool, from *blocks) {
+	i, found := f.search(p.seq)
+	if f.seen = p.seen; overtaken {
 		f.overtakenAt = p.seen
 	}
 	if found {
-		held := &f.packets[i]
-		dates := p.Straggler && held.Unbounded && (held.unproven || held.settledIn == open && !held.mixed)
-		if !dates && (held.Slack != 0 || p.Slack.Earliest(&p.Packet) == 0) {
-			return
-		}
-		if !dates && !held.unproven {
-			held.Slack = p.Slack.Plus(held.Capture.Sub(p.Capture))
-			return
-		}
-		from.release(held.block)
-		p.block.users++
-		*held, f.settled = p, min(f.settled, i)
+		f.addDuplicate(i, p, whole, from)
 		return
 	}
-	if slices.ContainsFunc(f.gone, func(r seqRange) bool { return r.has(p.Seq) }) {
-		if p.settledIn = inherited; !p.overtaken {
+	if p.seq < f.goneBefore && slices.ContainsFunc(f.gone, func(r seqRange) bool { return r.has(p.seq) }) {
+		if p.settledIn = inherited; !overtaken {
 			return
 		}
 	}
-	f.sender.estimator.Observe(p.Codec().Kind(), p.Bounds)
-	if p.Key {
-		at, _ := slices.BinarySearch(f.keys, p.Seq)
-		f.keys = slices.Insert(f.keys, at, p.Seq)
+	f.sender.estimator.Observe(whole.Codec().Kind(), whole.Bounds)
+	if p.key {
+		at, _ := slices.BinarySearch(f.keys, p.seq)
+		f.keys = slices.Insert(f.keys, at, p.seq)
 	}
-	if p.Key && f.Layer != trunk.OnlyLayer {
-		size := rtc.FrameSize(p.Codec(), p.Payload)
+	if p.key && f.Layer != trunk.OnlyLayer {
+		size := rtc.FrameSize(whole.Codec(), whole.Payload)
 		f.area = size.X * size.Y
 	}
-	if f.inherited.has(p.Seq) || i > 0 && f.continuesInherited(&f.packets[i-1], &p) {
+	if f.inherited.has(p.seq) || i > 0 && f.continuesInherited(&f.packets[i-1], p) {
 		p.settledIn = inherited
 	}
 	p.block.users++
-	f.packets, f.settled = slices.Insert(f.packets, i, p), min(f.settled, i)
+	if f.packets, f.settled = append(f.packets, *p), min(f.settled, i); i < len(f.packets)-1 {
+		copy(f.packets[i+1:], f.packets[i:])
+		f.packets[i] = *p
+	}
+}
+
+// addDuplicate takes another copy of packet i. One that brings the slack which the first lacked still counts as evidence.
+func (f *flow) addDuplicate(i int, p *packet, whole *trunk.Packet, from *blocks) {
+	held := &f.packets[i]
+	dates := whole.Straggler && f.At(i).Unbounded && (held.unproven || held.settledIn == open && !held.mixed)
+	if !dates && (held.slack != 0 || p.slack.Earliest(whole) == 0) {
+		return
+	}
+	if !dates && !held.unproven {
+		held.slack = p.slack.Plus(f.At(i).Capture.Sub(whole.Capture))
+		return
+	}
+	from.release(held.block)
+	p.block.users++
+	*held, f.settled = *p, min(f.settled, i)
 }
 
 // continuesInherited reports whether p follows a packet of the last frame that another mixer mixed, and is of that frame too.
@@ -131,7 +126,7 @@ func (f *flow) continuesInherited(before, p *packet) bool {
 		return false
 	}
 	last, found := f.search(f.inherited.end - 1)
-	return found && f.packets[last].Time == p.Time
+	return found && f.packets[last].time == p.time
 }
 
 // frameAt returns what has come of the frame that a packet opens.
@@ -141,8 +136,8 @@ func (f *flow) frameAt(seq int64) []packet {
 		return nil
 	}
 	end := first + 1
-	for ; f.Video && end < min(len(f.packets), first+maxFrame) && !f.packets[end-1].Marker; end++ {
-		if p := &f.packets[end]; p.Time != f.packets[first].Time && len(p.Payload) > 0 {
+	for ; f.Video && end < min(len(f.packets), first+maxFrame) && !f.packets[end-1].marker; end++ {
+		if p := &f.packets[end]; p.time != f.packets[first].time && !p.padding {
 			break
 		}
 	}
@@ -152,29 +147,51 @@ func (f *flow) frameAt(seq int64) []packet {
 // chain returns the index of the last keyframe's first packet up to packet i, and whether none is missing
 // from there on. If no keyframe is held, it returns i.
 func (f *flow) chain(i int) (key int, intact bool) {
-	after, _ := slices.BinarySearch(f.keys, f.packets[i].Seq+1)
+	after, _ := slices.BinarySearch(f.keys, f.packets[i].seq+1)
 	if after == 0 {
 		return i, false
 	}
 	key, _ = f.search(f.keys[after-1])
-	for first := max(0, key-maxPreamble); key > first && f.packets[key-1].Time == f.packets[key].Time; {
+	for first := max(0, key-maxPreamble); key > first && f.packets[key-1].time == f.packets[key].time; {
 		key--
 	}
-	return key, f.packets[i].Seq-f.packets[key].Seq == int64(i-key)
+	return key, f.packets[i].seq-f.packets[key].seq == int64(i-key)
 }
 
-// Len and At make a flow a [track.Sequence].
+// Len and At make a flow a [track.sequence].
 func (f *flow) Len() int               { return len(f.packets) }
-func (f *flow) At(i int) *trunk.Packet { return &f.packets[i].Packet }
+func (f *flow) At(i int) *trunk.Packet { return f.packets[i].read() }
 
 // bounds returns the bounds that its relay put on packet i. Their upper one is never too early.
 func (f *flow) bounds(i int) capture.Bounds {
-	return track.Bounds(f, i, f.packets[i].seen.Sub(f.packets[i].Capture))
+	p := f.At(i)
+	if !p.MayBeFresh {
+		return p.Bounds
+	}
+	return track.Bounds(f, i, f.packets[i].seen.Sub(p.Capture))
+}
+
+// latest returns the upper one of those bounds.
+func (f *flow) latest(i int) clock.Time {
+	if p := &f.packets[i]; !p.mayBeFresh {
+		return p.latest
+	}
+	return f.bounds(i).Latest()
 }
 
 // place returns the best bounds on packet i, by all that has come from its speaker. They are those that the mix would use.
 func (f *flow) place(i int) (capture.Bounds, room.Evidence) {
 	return track.Place(f.At(i), f.bounds(i), f.At(f.Len()-1), &f.sender.estimator)
+}
+
+// awaitsReport reports whether only its sender's next report can place packet i. Either its timestamps may have stood still,
+// or it came on a new connection, where nothing has yet told how long it was on its way.
+func (f *flow) awaitsReport(i int) bool {
+	p, newest := f.At(i), f.At(f.Len()-1)
+	if p.MayBeFresh {
+		return track.Decider(f, i) == nil
+	}
+	return p.Unbounded && !p.Straggler && !f.packets[i].mixed && newest.Unbounded && newest.Sender == 0
 }
 
 // unsettled returns the packets from the first that is open.
@@ -186,7 +203,7 @@ func (f *flow) unsettled() []packet {
 }
 
 // reopen has the packets that were settled in a part, or later, settled anew.
-func (f *flow) reopen(part int64) {
+func (f *flow) reopen(part partNumber) {
 	for i := range f.packets {
 		if p := &f.packets[i]; p.settledIn >= part {
 			p.settledIn, p.mixed, p.unproven, f.settled = open, false, false, min(f.settled, i)
@@ -195,7 +212,7 @@ func (f *flow) reopen(part int64) {
 }
 
 // rewind undoes what the parts from a number on did.
-func (f *flow) rewind(part int64) {
+func (f *flow) rewind(part partNumber) {
 	f.reopen(part)
 	for i := range f.packets {
 		if p := &f.packets[i]; p.savedIn >= part {
@@ -206,22 +223,32 @@ func (f *flow) rewind(part int64) {
 
 // beforeGap returns the index of the packet before the first gap, up to packet i, that may still be filled. With none it returns i.
 func (f *flow) beforeGap(i int) int {
-	if f.packets[i].Seq-f.packets[0].Seq == int64(i) {
+	if f.packets[i].seq-f.packets[0].seq == int64(i) {
 		return i
 	}
 	for j := range i {
-		if next := &f.packets[j+1]; next.Seq != f.packets[j].Seq+1 && f.seen.Sub(next.seen).Abs() <= maxRepair {
+		if next := &f.packets[j+1]; next.seq != f.packets[j].seq+1 && f.seen.Sub(next.seen).Abs() <= maxRepair {
 			return j
 		}
 	}
 	return i
 }
 
+// settledToSecondKeyframe reports whether the last packet before the flow's second keyframe was settled before a part.
+// That spares forget a look at all those before it, which have left the cache.
+func (f *flow) settledToSecondKeyframe(part partNumber) bool {
+	if len(f.keys) < 2 {
+		return false
+	}
+	second, _ := f.search(f.keys[1])
+	return f.packets[second-1].settledIn < part
+}
+
 // forget drops the first packets, if they were settled before a part. Unless the flow
 // is idle, it keeps those that a later frame may need, which are those from a keyframe on.
-func (f *flow) forget(part int64, idle bool, from *blocks) {
-	fromLastKeyframe := f.Video && !idle && len(f.keys) == 1 && f.packets[0].Key
-	if fromLastKeyframe && f.seen.Sub(f.packets[0].seen).Abs() <= maxContext {
+func (f *flow) forget(part partNumber, idle bool, from *blocks) {
+	needsFirstKeyframe := f.Video && !idle && len(f.keys) > 0 && f.packets[0].key && !f.settledToSecondKeyframe(part)
+	if needsFirstKeyframe && f.seen.Sub(f.packets[0].seen).Abs() <= maxContext {
 		return
 	}
 	if !idle && f.overtakenAt != 0 && f.seen.Sub(f.overtakenAt).Abs() <= 2*maxRepair {
@@ -240,12 +267,13 @@ func (f *flow) forget(part int64, idle bool, from *blocks) {
 		p := &f.packets[i]
 		switch last := len(f.gone) - 1; {
 		case p.unproven: // Its original is no duplicate.
-		case last >= 0 && f.gone[last].end == p.Seq:
+		case last >= 0 && f.gone[last].end == p.seq:
 			f.gone[last].end++
 		default:
-			f.gone = append(f.gone[max(0, len(f.gone)+1-maxRanges):], seqRange{p.Seq, p.Seq + 1})
+			f.gone = append(f.gone[max(0, len(f.gone)+1-maxRanges):], seqRange{p.seq, p.seq + 1})
 		}
-		if from.release(p.block); p.Key {
+		f.goneBefore = max(f.goneBefore, p.seq+1)
+		if from.release(p.block); p.key {
 			f.keys = f.keys[1:]
 		}
 	}

@@ -30,8 +30,8 @@ func (k *Keeper) describe(marks []Receipt) []byte {
 // settledUpTo returns how many packets in a row are settled, ending with one.
 func (f *flow) settledUpTo(last int64) int64 {
 	seq := last
-	for i, _ := f.search(last + 1); i > 0 && f.packets[i-1].Seq == seq && f.packets[i-1].settledIn != open; i-- {
-		if first := f.packets[0].Seq; i <= f.settled && seq-first == int64(i-1) {
+	for i, _ := f.search(last + 1); i > 0 && f.packets[i-1].seq == seq && f.packets[i-1].settledIn != open; i-- {
+		if first := f.packets[0].seq; i <= f.settled && seq-first == int64(i-1) {
 			seq = first - 1 // None is missing before it either.
 			break
 		}

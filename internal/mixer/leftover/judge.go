@@ -9,13 +9,13 @@ import (
 // a [Question] and reports the packet as undecided. A packet that has waited too long for the answer is Unverified.
 func (s *settlement) judge(f *flow, i int, own *interval) (_ room.Verdict, decided bool) {
 	p := &f.packets[i]
-	in, e := s.evidence(p.Slack, f, i, own)
+	in, e := s.evidence(p.slack, f, i, own)
 	lacksPauses := s.lacksPauses(&e)
 	verdict := s.air.Judge(&in.Revocation, e)
 	switch {
 	case verdict == room.OnAir && !lacksPauses:
 		return room.OnAir, true
-	case verdict == room.OffAir && s.air.SurelyPaused(&e):
+	case verdict == room.OffAir && (&room.AirLog{Pauses: s.air.Pauses}).SurelyPaused(&e): // That pause has ended.
 		return room.OffAir, true
 	case verdict == room.Unverified && e.Quarantined: // No further interval could change that.
 		return room.Unverified, true
@@ -25,8 +25,8 @@ func (s *settlement) judge(f *flow, i int, own *interval) (_ room.Verdict, decid
 	if !lacksHistory && (verdict != room.OffAir || lacksInterval) {
 		return room.Unverified, true
 	}
-	// The seats may be out of date, and lack a return to the air. Without a quarantine, that changes nothing.
-	if !lacksHistory && (s.recall.answered > p.asked || !s.quarantines) {
+	// The seats may be out of date, and lack a return to the air or the end of a pause.
+	if !lacksHistory && s.recall.answered > p.asked {
 		return room.OffAir, true
 	}
 	if s.Now.Sub(p.seen).Abs() > memory {
@@ -38,10 +38,10 @@ func (s *settlement) judge(f *flow, i int, own *interval) (_ room.Verdict, decid
 
 // evidence returns what is known of packet i of a flow if it has a slack, and the interval by which to judge it.
 func (s *settlement) evidence(slack trunk.Slack, f *flow, i int, own *interval) (*interval, room.Evidence) {
-	p := &f.packets[i]
+	p, whole := &f.packets[i], f.At(i)
 	_, e := f.place(i)
-	e.Speaker, e.Source, e.Arrived, e.Sent = f.sender.id, p.source, p.arrived, p.SentBy(e.Latest)
-	e.Earliest, e.Quarantined = slack.Earliest(&p.Packet), f.Stream.Quarantined()
+	e.Speaker, e.Source, e.Arrived, e.Sent = f.sender.id, p.origin().source, p.origin().arrived, whole.SentBy(e.Latest)
+	e.Earliest, e.Quarantined = slack.Earliest(whole), f.Stream.Quarantined()
 	return s.air.intervalOf(f, p, slack, e.Sent, own), e
 }
 
@@ -56,7 +56,7 @@ func (s *settlement) lacksPauses(e *room.Evidence) bool {
 
 // onAir reports whether packet i of a flow is OnAir by what the log has now.
 func (s *settlement) onAir(f *flow, i int, own *interval) bool {
-	return s.onAirWith(f.packets[i].Slack, f, i, own)
+	return s.onAirWith(f.packets[i].slack, f, i, own)
 }
 
 func (s *settlement) onAirWith(slack trunk.Slack, f *flow, i int, own *interval) bool {
@@ -68,7 +68,7 @@ func (s *settlement) onAirWith(slack trunk.Slack, f *flow, i int, own *interval)
 // Video goes without the frames back to its keyframe, which may be from off air.
 func (s *settlement) quarantine(f *flow, i int) bool {
 	if s.quarantines {
-		if s.out.Size()+len(f.packets[i].Payload) > MaxPartBytes {
+		if s.out.Size()+len(f.At(i).Payload) > MaxPartBytes {
 			return false
 		}
 		s.out.Quarantine(f.sender.id, f.Stream, new(f.placed(i)))

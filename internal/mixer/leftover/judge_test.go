@@ -121,6 +121,38 @@ func TestAMixerThatIsBehindTheLedgerDropsNothingFromAnIntervalThatItLacks(t *tes
 	m.want(Cut{}, "q201")
 }
 
+// The video goes on in the same stream, so nothing in it shows that the mixer's seats are out of date.
+func TestAMixerThatIsBehindTheLedgerDropsNoVideoFromAfterTheEndOfAPause(t *testing.T) {
+	for off, on := range map[room.Op]room.Op{room.VideoOff: room.CameraOn, room.MuteVideo: room.UnmuteVideo} {
+		for quarantines, want := range map[bool]string{true: "-210 q200", false: "-210"} {
+			m := newModerated(t)
+			m.Policy.NoQuarantine = !quarantines
+			m.change(off, 50)
+			m.write(on, 200)
+			m.send(quarantined, trunk.Packet{Video: true, VP8: true, Straggler: true}, 200)
+			m.send(stream, trunk.Packet{Video: true, VP8: true, Unmutes: 1}, 210)
+			for range 3 {
+				m.want(Cut{}, "")
+				m.answer()
+			}
+			m.Seat(frameTime(290), &m.seats)
+			m.want(Cut{}, want)
+		}
+	}
+}
+
+func TestWithNoQuarantineAMixerStillAwaitsAnUnmuteThatItAndTheRelayHaveMissed(t *testing.T) {
+	m := newModerated(t)
+	m.Policy.NoQuarantine = true
+	m.change(room.Mute, 50)
+	m.write(room.Unmute, 200)
+	m.send(stream, sound, 230)
+	m.want(Cut{}, "")
+	m.answer()
+	m.Seat(frameTime(290), &m.seats)
+	m.want(Cut{}, "-230")
+}
+
 func TestAPacketThatTheLedgerNeverSpeaksForEndsInTheQuarantine(t *testing.T) {
 	m := newModerated(t)
 	m.change(room.Mute, 50)
@@ -139,8 +171,12 @@ func TestARoomWithNoQuarantineCountsWhatItDrops(t *testing.T) {
 		m.change(room.Mute, 50)
 		prepare(m)
 		m.send(stream, sound, 40, 55, 56, 120)
-		if m.want(Cut{}, "-40"); m.last.Unverified != 2 || m.last.Quarantined || m.last.Offsets.Of(1) <= frameTime(120) {
+		if m.want(Cut{}, "-40"); m.last.Unverified != 2 || m.last.Quarantined {
 			t.Errorf("if %s, the result is %+v", name, m.last)
+		}
+		m.answer()
+		if m.want(Cut{}, ""); m.last.Unverified != 0 || m.last.Offsets.Of(1) <= frameTime(120) {
+			t.Errorf("if %s, the result after the ledger's answer is %+v", name, m.last)
 		}
 	}
 }
@@ -216,11 +252,12 @@ func TestVideoUnderAPauseIsQuarantinedOnlyAtItsEdgesAndBringsNoContext(t *testin
 	m.send(stream, key, 14)
 	m.send(stream, picture, 15)
 	m.want(Cut{}, "-5 q8 q11")
+	m.answer() // Until a pause has ended, only the ledger can say that it goes on.
 	m.change(room.CameraOn, 20)
 	m.send(stream, picture, 16, 17, 18, 19)
 	m.send(stream, trunk.Packet{Video: true, VP8: true, Unmutes: 1}, 20)
 	if m.want(Cut{}, "-20 q17 q18 q19"); m.recall.wanted {
-		t.Error("a pause makes the keeper read the ledger")
+		t.Error("a pause that has ended makes the keeper read the ledger")
 	}
 }
 

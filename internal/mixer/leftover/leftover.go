@@ -20,6 +20,7 @@ import (
 	"kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/prefetch"
 	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
@@ -56,35 +57,31 @@ type Keeper struct {
 	Policy feed.Policy
 	Format int
 
+	arrivals
 	air    air
 	recall recall
-	blocks blocks
-	runs   []heldRun // not sorted into flows yet
 	flows  []*flow
-	now    clock.Time // as last told, or the arrival of a later run
 
-	watermarks feed.Offsets
 	offsets    feed.Offsets // of the last part that was cut
 	unfinished []Receipt    // likewise
 
 	committed feed.Part
 	// forgotten is the first part that can still be cut again without a replay.
-	forgotten  feed.Part
+	forgotten feed.Part
+}
+
+// arrivals is all of a keeper's state that taking in a run uses.
+type arrivals struct {
+	blocks     blocks
+	now        clock.Time // as last told, or the arrival of a later run
+	watermarks feed.Offsets
 	overflowed bool
+	// firstWatermarks is where the watermarks lie while they are few, which spares each batch a trip to memory.
+	firstWatermarks [3]feed.Offset
 }
 
-type heldRun struct {
-	trunk.Run
-	origin
-}
-
-// An origin is where a packet came from, and where its bytes are.
-type origin struct {
-	source  uint64
-	after   clock.Time // the source's watermark when it came, so it reached the relay no earlier
-	arrived clock.Time // see trunk.Run
-	block   *Block
-}
+// Touches returns the memory that Watermark and Receive use each time.
+func (k *Keeper) Touches() prefetch.Opaque { return prefetch.Behind(&k.arrivals) }
 
 // Seat takes the room's seats, which were learned just now.
 func (k *Keeper) Seat(now clock.Time, seats *room.Seats) {
@@ -99,19 +96,20 @@ func (k *Keeper) Watermark(source uint64, upTo clock.Time) {
 	case i >= 0:
 		k.watermarks[i].Before = max(k.watermarks[i].Before, upTo)
 	case source != 0 && upTo != 0 && !k.overflowed:
-		k.watermarks = append(k.watermarks, feed.Offset{Source: source, Before: upTo}).Latest(room.MaxSources)
+		latest := append(k.watermarks, feed.Offset{Source: source, Before: upTo}).Latest(room.MaxSources)
+		k.watermarks = append(k.firstWatermarks[:0], latest...)
 	}
 }
 
-// Receive keeps a copy of a run, and shares it.
+// Receive keeps a copy of a run, and shares it. The run has at most [trunk.MaxRun] bytes.
 func (k *Keeper) Receive(run trunk.Run) Copy {
 	if run.Stream.Quarantined() { // Its relay has heard of the ledger's format, perhaps before we have.
 		k.Format = max(k.Format, format.Quarantine)
 	}
-	if k.blocks.bytes() > maxHeld {
+	if k.blocks.bytes > maxHeld {
 		k.sort() // That drops the duplicates, and a long replay may have each packet four times.
 	}
-	if k.blocks.bytes() > maxHeld {
+	if k.blocks.bytes > maxHeld {
 		k.clear()
 		k.overflowed = true
 	}
@@ -119,10 +117,13 @@ func (k *Keeper) Receive(run trunk.Run) Copy {
 		run.Records = slices.Clone(run.Records)
 		return Copy{Run: run}
 	}
-	held := heldRun{run, origin{source: run.Source, after: k.watermarks.Of(run.Source), arrived: run.Arrived}}
-	held.Records, held.block = k.blocks.put(run.Records)
-	k.runs, k.now = append(k.runs, held), max(k.now, run.Arrived)
-	return Copy{held.Run, held.block}
+	header, records, block := k.blocks.put(run.Records)
+	*header = runHeader{
+		source: run.Source, after: k.watermarks.Of(run.Source), arrived: run.Arrived, stream: run.Stream, speaker: run.Speaker,
+		size: uint32(len(records)), slack: run.Slack, encoder: run.Encoder, saved: run.Saved, farReplay: run.Far && run.Replay,
+	}
+	run.Records, k.now = records, max(k.now, run.Arrived)
+	return Copy{run, block}
 }
 
 // Overflowed reports whether the keeper has dropped its packets since it was last asked. No
@@ -134,33 +135,57 @@ func (k *Keeper) Overflowed() bool {
 }
 
 func (k *Keeper) clear() {
-	k.blocks, k.runs, k.flows, k.watermarks = blocks{}, nil, nil, nil
+	k.blocks, k.flows, k.watermarks = blocks{}, nil, nil
 }
 
 // sort puts each packet that has come in its flow. As in package align, that is cheaper for a part's packets at once.
-func (k *Keeper) sort() {
-	for _, run := range k.runs {
-		var f *flow
-		settledIn := int64(open)
-		if run.Saved {
-			settledIn = inherited
-		}
-		for p := range run.Packets() {
-			if id := (Flow{Stream: run.Stream, Layer: p.Layer, Video: p.Video}); f == nil || f.Flow != id {
-				f = k.flow(id)
-				k.introduce(f, run.Speaker)
-				f.sender.encoder = f.sender.encoder || run.Encoder
-			}
-			p.Slack = run.Slack
-			f.add(packet{
-				Packet: p, origin: run.origin, seen: k.now, asked: k.recall.asked, settledIn: settledIn, savedIn: open,
-				overtaken: p.Video && (p.Straggler || run.Far && run.Replay), unproven: run.Saved && p.Unbounded && !p.Straggler,
-			}, &k.blocks)
-		}
-		k.blocks.release(run.block)
+func (k *Keeper) sort() { k.blocks.sort(k.sortRun) }
+
+// warm asks for the memory that a Cut will use, which has left the cache since the last.
+func (k *Keeper) warm() {
+	const partPackets = 20 // as many as one flow usually has in a part
+	prefetch.Slice(k.air.Revocations)
+	for _, f := range k.flows {
+		prefetch.Of(f)
 	}
-	clear(k.runs)
-	k.runs = k.runs[:0]
+	for _, f := range k.flows {
+		prefetch.Of(f.sender)
+		prefetch.Slice(f.keys)
+		prefetch.Slice(f.gone)
+		if len(f.packets) > 0 {
+			prefetch.Of(&f.packets[0])
+			prefetch.Tail(f.packets, min(partPackets, len(f.packets)-f.settled+1), partPackets)
+		}
+	}
+}
+
+// sortRun sorts the packets of the run at an offset of a block.
+func (k *Keeper) sortRun(b *Block, at int) {
+	run, records := b.header(at), b.records(at)
+	settledIn := open
+	if run.saved {
+		settledIn = inherited
+	}
+	var f *flow
+	var whole trunk.Packet
+	for record := 0; ; {
+		size := whole.Read(records[record:])
+		if size == 0 {
+			return
+		}
+		if id := (Flow{Stream: run.stream, Layer: whole.Layer, Video: whole.Video}); f == nil || f.Flow != id {
+			f = k.flow(id)
+			k.introduce(f, run.speaker)
+			f.sender.encoder = f.sender.encoder || run.encoder
+		}
+		f.add(&packet{
+			seq: whole.Seq, time: whole.Time, latest: whole.Latest(), seen: k.now, block: b, run: uint16(at), record: uint16(record),
+			settledIn: settledIn, savedIn: open, asked: k.recall.asked, slack: run.slack,
+			key: whole.Key, marker: whole.Marker, padding: len(whole.Payload) == 0, mayBeFresh: whole.MayBeFresh,
+			unproven: run.saved && whole.Unbounded && !whole.Straggler,
+		}, &whole, whole.Video && (whole.Straggler || run.farReplay), &k.blocks)
+		record += size
+	}
 }
 
 func (k *Keeper) find(id Flow) *flow {
@@ -231,8 +256,9 @@ type Result struct {
 // Cut settles all the packets that the part has mixed, and those that no later one can.
 func (k *Keeper) Cut(c Cut) Result {
 	k.now = c.Now
+	k.warm()
 	k.sort()
-	part := int64(c.Part)
+	part := numberOf(c.Part)
 	for _, f := range k.flows {
 		unshown := f.Video && f.sender != nil && slices.Contains(c.Unshown, f.sender.id)
 		if unshown || !f.Video && c.Unheard {
@@ -265,7 +291,7 @@ func (k *Keeper) Cut(c Cut) Result {
 	k.advanceOffsets()
 	result := Result{s.out.Finish(), k.offsets, k.describe(c.Marks), s.unverified, s.quarantines, c.Marks, s.beforeMix}
 
-	if k.forgotten = max(k.forgotten, k.committed); k.blocks.bytes() > spareBytes {
+	if k.forgotten = max(k.forgotten, k.committed); k.blocks.bytes > spareBytes {
 		k.forgotten = max(k.forgotten, feed.Part(max(0, part+1-recentParts)))
 	}
 	if c.Now > k.recall.keepsAllUntil || k.recall.keepsAllUntil.Sub(c.Now) > memory { // The clock may have been set back.
@@ -273,7 +299,7 @@ func (k *Keeper) Cut(c Cut) Result {
 	}
 	k.flows = slices.DeleteFunc(k.flows, func(f *flow) bool {
 		idle := c.Now.Sub(f.seen).Abs() > memory
-		f.forget(int64(k.forgotten), idle || f.Stream.Quarantined(), &k.blocks) // The quarantine gets no frames as context.
+		f.forget(numberOf(k.forgotten), idle || f.Stream.Quarantined(), &k.blocks) // The quarantine gets no frames as context.
 		return idle && len(f.packets) == 0
 	})
 	return result
@@ -285,9 +311,9 @@ func (k *Keeper) advanceOffsets() {
 		unsettled := f.unsettled()
 		for i := range unsettled {
 			if p := &unsettled[i]; p.settledIn == open {
-				for j := range next {
-					if next[j].Source == p.source {
-						next[j].Before = min(next[j].Before, p.after)
+				for j, from := 0, p.origin(); j < len(next); j++ {
+					if next[j].Source == from.source {
+						next[j].Before = min(next[j].Before, from.after)
 					}
 				}
 			}
@@ -319,7 +345,7 @@ func (k *Keeper) Resume(now clock.Time, head *feed.Head, pending int, marks []Re
 		k.forgotten = 0
 	}
 	for _, f := range k.flows {
-		f.rewind(int64(ours))
+		f.rewind(numberOf(ours))
 	}
 	k.committed, k.offsets = head.Next-feed.Part(pending), head.Offsets
 	k.inherit(now, head, marks)

@@ -181,7 +181,7 @@ func TestAKeeperThatOverflowsMovesNoOffsetUntilItsPacketsComeAgain(t *testing.T)
 	r.film(0, 20, 0)
 	r.cut(Cut{})
 	r.film(0, 20, 1)
-	r.blocks.inUse += maxHeld / trunk.MaxRun
+	r.blocks.bytes += maxHeld
 	r.film(0, 20, 2, 3)
 	if r.want(Cut{}, ""); r.last.Offsets.Of(1) != opening+1 || !r.Overflowed() {
 		t.Errorf("the offsets are %v", r.last.Offsets)
@@ -194,7 +194,7 @@ func TestAKeeperThatOverflowsMovesNoOffsetUntilItsPacketsComeAgain(t *testing.T)
 func TestCopiesOfAReplayDoNotOverflowAKeeper(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	r.blocks.inUse += maxHeld/trunk.MaxRun - 6
+	r.blocks.bytes += maxHeld - 6*runSize(trunk.MaxRun*2/3)
 	for range 4 {
 		r.film(0, trunk.MaxRun*2/3, 0, 1, 2, 3)
 	}
@@ -207,12 +207,12 @@ func TestAKeeperHoldsLittleHoweverLongTheShow(t *testing.T) {
 	r := newRig(t)
 	for n := range int64(280) {
 		r.film(0, 10_000, n)
-		if r.want(Cut{Mixed: shown(0, n)}, ""); r.blocks.inUse > 3 {
-			t.Fatalf("after %d frames it holds %d blocks", n, r.blocks.inUse)
+		if r.want(Cut{Mixed: shown(0, n)}, ""); r.blocks.bytes > 3*trunk.MaxRun {
+			t.Fatalf("after %d frames it holds %d bytes", n, r.blocks.bytes)
 		}
 	}
-	if r.Cut(Cut{Part: r.next, Now: opening.Add(2 * memory)}); len(r.flows) > 0 || r.blocks.inUse > 1 {
-		t.Errorf("long after its last packet it holds %d flows and %d blocks", len(r.flows), r.blocks.inUse)
+	if r.Cut(Cut{Part: r.next, Now: opening.Add(2 * memory)}); len(r.flows) > 0 || r.blocks.bytes > blockSize {
+		t.Errorf("long after its last packet it holds %d flows and %d bytes", len(r.flows), r.blocks.bytes)
 	}
 }
 

@@ -12,14 +12,15 @@ import (
 
 // noteMixed notes a packet that is settled by its receipt alone.
 func (s *settlement) noteMixed(p *packet) {
-	before := max(p.after, s.offsets.Of(p.source))
+	from := p.origin()
+	before := max(from.after, s.offsets.Of(from.source))
 	for i := range s.beforeMix {
-		if o := &s.beforeMix[i]; o.Source == p.source {
+		if o := &s.beforeMix[i]; o.Source == from.source {
 			o.Before = min(o.Before, before)
 			return
 		}
 	}
-	s.beforeMix = append(s.beforeMix, feed.Offset{Source: p.source, Before: before})
+	s.beforeMix = append(s.beforeMix, feed.Offset{Source: from.source, Before: before})
 }
 
 // Retract takes back the part's receipts for video, for audio or for both, from its Offsets and Settled.

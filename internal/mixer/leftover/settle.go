@@ -33,7 +33,7 @@ func (s *settlement) settle(f *flow) {
 	if len(f.packets) == 0 {
 		return
 	}
-	part, interval := int64(s.Part), new(s.air.interval(f.sender.id, f.Stream))
+	part, interval := numberOf(s.Part), new(s.air.interval(f.sender.id, f.Stream))
 	chained := 0 // the packets before this have been considered as context
 	for i := f.settled; i < len(f.packets); i++ {
 		p := &f.packets[i]
@@ -45,13 +45,13 @@ func (s *settlement) settle(f *flow) {
 			s.noteMixed(p)
 			continue
 		}
-		if !p.mixed && (!s.due(f.bounds(i).Latest(), interval) || slices.Contains(s.Unfinished, Receipt{f.Flow, p.Seq})) {
+		if !p.mixed && (!s.due(f.latest(i), interval) || slices.Contains(s.Unfinished, Receipt{f.Flow, p.seq})) {
 			continue
 		}
-		if p.MayBeFresh && !s.Last && s.Now.Sub(p.seen).Abs() < room.UnboundedAge && track.Decider(f, i) == nil {
+		if !s.Last && s.Now.Sub(p.seen).Abs() < room.UnboundedAge && f.awaitsReport(i) {
 			continue // A sender report will soon show its place.
 		}
-		if len(p.Payload) == 0 {
+		if p.padding {
 			p.settledIn = part
 			continue
 		}
@@ -71,7 +71,7 @@ func (s *settlement) settle(f *flow) {
 			return
 		}
 		if verdict != room.OnAir && !f.Stream.Quarantined() {
-			p.unproven = p.Unbounded || p.Slack == 0 && s.onAirWith(trunk.SlackOf(0), f, i, interval)
+			p.unproven = f.At(i).Unbounded || p.slack == 0 && s.onAirWith(trunk.SlackOf(0), f, i, interval)
 		}
 		p.settledIn = part
 	}
@@ -99,7 +99,7 @@ func (s *settlement) contextFrom(f *flow, i, chained int, interval *interval) in
 	key, _ := f.chain(i)
 	first := max(key, chained)
 	for j := first; j < i; j++ {
-		if len(f.packets[j].Payload) > 0 && !s.onAir(f, j, interval) {
+		if !f.packets[j].padding && !s.onAir(f, j, interval) {
 			return i
 		}
 	}
@@ -112,21 +112,21 @@ func (s *settlement) save(f *flow, i int) bool {
 	if p.savedIn != open || s.Whole && p.settledIn == inherited && f.Layer == trunk.OnlyLayer {
 		return true
 	}
-	if s.out.Size()+len(p.Payload) > MaxPartBytes {
+	if s.out.Size()+len(f.At(i).Payload) > MaxPartBytes {
 		return false
 	}
-	p.savedIn = int64(s.Part)
+	p.savedIn = numberOf(s.Part)
 	s.out.Add(f.sender.id, f.Stream, new(f.placed(i)))
 	return true
 }
 
 // placed returns packet i as it is saved.
 func (f *flow) placed(i int) trunk.Packet {
-	p := f.packets[i].Packet
+	p := *f.At(i)
 	p.Bounds, _ = f.place(i)
 	if i+1 < len(f.packets) && f.Video { // A reader may lack the next packet, and some senders set no marker.
 		next := &f.packets[i+1]
-		p.Marker = p.Marker || next.Seq == p.Seq+1 && next.Time != p.Time && min(len(p.Payload), len(next.Payload)) > 0
+		p.Marker = p.Marker || next.seq == p.Seq+1 && next.time != p.Time && len(p.Payload) > 0 && !next.padding
 	}
 	return p
 }
@@ -137,14 +137,14 @@ func (s *settlement) inOtherLayer(f *flow, i int) bool {
 		if !f.Video || !other.Video || other == f || other.Stream != f.Stream {
 			continue
 		}
-		captured := f.packets[i].Capture
-		j := sort.Search(len(other.packets), func(j int) bool { return other.packets[j].Capture >= captured.Add(-capture.SameInstant) })
-		if j == len(other.packets) || other.packets[j].Capture.Sub(captured).Abs() > capture.SameInstant {
+		captured := f.At(i).Capture
+		j := sort.Search(len(other.packets), func(j int) bool { return other.At(j).Capture >= captured.Add(-capture.SameInstant) })
+		if j == len(other.packets) || other.At(j).Capture.Sub(captured).Abs() > capture.SameInstant {
 			continue
 		}
-		last := j + len(other.frameAt(other.packets[j].Seq)) - 1
+		last := j + len(other.frameAt(other.packets[j].seq)) - 1
 		_, intact := other.chain(last)
-		if better := intact && other.packets[last].Marker && other.area > f.area; better || other.packets[last].mixed && !s.Whole {
+		if better := intact && other.packets[last].marker && other.area > f.area; better || other.packets[last].mixed && !s.Whole {
 			return true
 		}
 	}

@@ -20,7 +20,7 @@ const (
 )
 
 // shortTurns are how many parts a room saves in each of its first turns. They add up to one share of a pack.
-// The first is just a segment, so that the last room in line soon announces one too.
+// The first is just a segment, so that every room soon announces one.
 var shortTurns = [...]int{feed.PartsPerSegment, maxShare - feed.PartsPerSegment}
 
 // inShortTurn reports whether the room's next share is one of shortTurns.
@@ -37,13 +37,25 @@ func (f *feedState) shareLimit() int {
 // backlogged reports whether the room has more to save than one pack takes, and must wait for its turn.
 func (f *feedState) backlogged() bool { return !f.draining && len(f.parts)-f.packed > maxShare }
 
+// awaitsTurn reports whether a room must leave the line for a pack, until startDrains gives it a turn. It gives a room its first turn
+// at once: that saves no more than a second of the feed, and the room's viewers have had nothing since the outage began.
+func (p *Publisher) awaitsTurn(f *feedState) bool {
+	if !f.backlogged() || p.pacedByLedger() {
+		return false
+	}
+	if f.drainTurns == 0 {
+		f.draining, f.drainTurns = true, 1
+	}
+	return !f.draining
+}
+
 // pacedByLedger reports whether commits take so long that no room could drain faster than drainSpeed. Rooms then take no turns.
 // One that waited for its turn would miss a commit, and a short turn would save less than the room gains meanwhile.
 func (p *Publisher) pacedByLedger() bool { return p.steadyCommit > timeFor(maxShare) }
 
 // timeFor returns how long so many parts take at drainSpeed.
 func timeFor(parts int) time.Duration {
-	return time.Duration(parts) * feed.SegmentDuration / feed.PartsPerSegment / drainSpeed
+	return time.Duration(parts) * feed.PartLength / drainSpeed
 }
 
 // startDrains lets the backlogged rooms whose turn has come into the next pack.
@@ -52,7 +64,8 @@ func (p *Publisher) startDrains(now clock.Time) {
 	p.drainAt = min(max(p.drainAt, now.Add(-packInterval)), now.Add(maxDrainTime))
 	for len(p.backlogged) > 0 && p.drainAt <= now {
 		f := p.backlogged[0]
-		p.backlogged, p.waiting, f.draining = p.backlogged[1:], append(p.waiting, f), true
+		p.backlogged, f.draining = p.backlogged[1:], true
+		p.lineUp(f, now)
 		round := min(timeFor(len(f.parts)), maxDrainTime-timeFor(maxShare))
 		if f.drainTurns++; f.inShortTurn() {
 			round = timeFor(f.shareLimit())

@@ -5,11 +5,9 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/recording/bucket"
-	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
@@ -29,36 +27,6 @@ func (p *Publisher) Finish(now clock.Time, job Job) { job.finish(p, now) }
 func (p *Publisher) retry(fl *flight, now clock.Time) {
 	fl.running, fl.retryAt = false, now.Add(retryAfter)
 	p.counts.Retried++
-}
-
-type claimJob struct {
-	feeds  []*feedState
-	writer uint64
-	bids   []ledger.Bid
-
-	heads []ledger.Head
-	err   error
-}
-
-func (j *claimJob) Run(ctx context.Context, kv ledger.KV, _ bucket.Bucket) error {
-	j.heads, j.err = ledger.Claim(ctx, kv, j.writer, j.bids)
-	return j.err
-}
-
-func (j *claimJob) finish(p *Publisher, now clock.Time) {
-	if j.err != nil {
-		p.unclaimed, p.claimAt = append(p.unclaimed, j.feeds...), now.Add(retryAfter)
-		p.counts.Retried++
-		return
-	}
-	for i, f := range j.feeds {
-		if !p.released(f) {
-			if f.head = j.heads[i]; f.head.Ended {
-				p.checkpointIfBehind(f, 0) // its mixer may have died just after the last commit
-			}
-			p.resume(f, 0)
-		}
-	}
 }
 
 type writeJob struct {
@@ -109,45 +77,4 @@ func (j *writeJob) finish(p *Publisher, now clock.Time) {
 // hadSpaceLeft reports whether the pack took every room that was waiting. A second write beside it would then only share the link.
 func (j *writeJob) hadSpaceLeft() bool {
 	return len(j.flight.shares) < ledger.HeadsPerTxn && j.pack.Size() < packFull
-}
-
-type commitJob struct {
-	flight   *flight
-	id       feed.PackID
-	advances []ledger.Advance
-	keep     bool    // the pack is needed even if every advance is refused
-	checks   []check // what each advance also clears
-	began    clock.Time
-	previous time.Duration // the publisher's lastCommit at that time
-
-	tries    int
-	verdicts []ledger.Verdict
-	err      error
-}
-
-func (j *commitJob) Run(ctx context.Context, kv ledger.KV, _ bucket.Bucket) error {
-	j.tries++
-	j.verdicts, j.err = ledger.Commit(ctx, kv, j.id, j.advances)
-	if j.err == nil && j.tries == 1 && !j.keep && !slices.ContainsFunc(j.verdicts, func(v ledger.Verdict) bool { return v.Committed }) {
-		// If this fails, a useless pack is kept, and that is all.
-		return ledger.Disown(ctx, kv, j.id)
-	}
-	return j.err
-}
-
-func (j *commitJob) finish(p *Publisher, now clock.Time) {
-	switch {
-	case j.err == nil:
-		p.lastCommit = now.Sub(j.began)
-		p.steadyCommit = min(j.previous, p.lastCommit)
-		p.land(j.flight, j.verdicts)
-		j.clearLaterParts()
-	case errors.Is(j.err, ledger.ErrVoid):
-		p.checkpoints = append(p.checkpoints, j.flight.checkpoints...)
-		p.restraint, p.voidAt = fullRestraint, now
-		p.land(j.flight, nil)
-	default:
-		// The commit may have applied. Only the same one again can tell.
-		p.retry(j.flight, now)
-	}
 }

@@ -10,7 +10,7 @@
 // exactly as it does a takeover from another mixer.
 //
 // [Publisher] is the state machine, which is handed the time and does no I/O.
-// [Service] drives it.
+// [Service] drives it. Its side of the ledger is a committer, which writes heads, or after [Publisher.UseLog] commits to a log.
 package publish
 
 import (
@@ -40,6 +40,10 @@ type Part struct {
 	SeatsVersion uint64
 	// Position is when the part was due, and its place among those that its mixer has composed.
 	Position room.Position
+	// Deadline is the one by which the part was cut, and Late says that it was not cut on time. See package deadline.
+	// They decide only when the part is packed.
+	Deadline clock.Time
+	Late     bool
 	// Data passes to the publisher, and is best taken from [Buffer].
 	Data []byte
 	// Table, unless nil, lists the tracks that lie end to end in Data, the mix first.
@@ -51,6 +55,7 @@ type Part struct {
 	Cursors, Settled []byte
 	Offsets          feed.Offsets
 	Messaged         uint64
+	Overdraft        feed.Overdraft
 	// Last ends the feed before Number, of a room that ended at EndedAt. There is then no mix, and any tracks become an addendum.
 	Last    bool
 	EndedAt clock.Time
@@ -110,6 +115,8 @@ type Publisher struct {
 	turns   uint64
 	nextSeq uint64
 
+	committer committer
+
 	unclaimed []*feedState
 	claimAt   clock.Time   // no claim is tried before this
 	gathering []*feedState // those with parts that are in no pack yet,
@@ -146,7 +153,7 @@ type feedState struct {
 	init   []byte
 	ladder []feed.Opening
 	head   ledger.Head // as last committed
-	// headSeatsRev is the SeatsRev of the head's last part, and proposed the head after all the packed ones. See proposal.go.
+	// Every revocation after headSeatsRev follows the head's last part. proposed is the head after all the packed parts. See proposal.go.
 	headSeatsRev int64
 	proposed     feed.Head
 	// turn is 0 until the room is claimed, and again once it is forgotten.
@@ -167,6 +174,7 @@ type feedState struct {
 	// packing changes whenever the room's flights are abandoned.
 	packing    uint64
 	packedAt   clock.Time
+	deadline   clock.Time   // of its next part, while it is in the publisher's waiting
 	draining   bool         // it has had its turn among the backlogged, and has not caught up yet
 	drainTurns int          // that its present backlog has had
 	queued     bool         // it is in the publisher's gathering, waiting or backlogged
@@ -178,10 +186,16 @@ type feedState struct {
 	airPacked  uint64 // the version of the seats up to which the packs have the air log
 
 	samples sampleTables
+	tenure  *tenure // in the publisher's open log, if it has asked for one
+	// dismissal is when the room last lost a relay, or 0.
+	dismissal clock.Time
 }
 
 // next returns the number of the part that the room should add.
 func (f *feedState) next() feed.Part { return f.head.Next + feed.Part(len(f.parts)) }
+
+// clearedParts returns how many of the room's uncommitted parts are cleared.
+func (f *feedState) clearedParts() int { return int(max(f.cleared, f.head.Next) - f.head.Next) }
 
 // Counts are a publisher's totals.
 type Counts struct {
@@ -190,11 +204,15 @@ type Counts struct {
 	Refused    uint64 // times that a room had to compose parts again
 	Overflowed uint64 // parts beyond the window, or out of order
 	Retried    uint64 // claims, writes and commits
+	Closed     uint64 // logs of ours that we found closed
+	Claimed    uint64 // rooms, into a log
 }
 
 // New returns a publisher whose packs carry writer, which no other may ever use.
 func New(writer uint64) *Publisher {
-	return &Publisher{writer: writer, feeds: map[room.ID]*feedState{}}
+	p := &Publisher{writer: writer, feeds: map[room.ID]*feedState{}}
+	p.committer = headCommitter{p}
+	return p
 }
 
 // Claim bids for a room, in place of any earlier claim of ours. The answer is
@@ -213,6 +231,7 @@ func (p *Publisher) Release(id room.ID) {
 		f.turn, f.parts, f.packed = 0, nil, 0
 		f.packing++
 		delete(p.feeds, id)
+		p.committer.release(f)
 	}
 }
 
@@ -229,7 +248,30 @@ func (p *Publisher) Add(part Part) {
 	}
 	f.parts = append(f.parts, part)
 	p.enqueue(f)
-	p.dropRefused(f)
+	p.committer.admit(f)
+}
+
+// Seat takes a room's seats as the mixer has just learned them.
+func (p *Publisher) Seat(id room.ID, seats room.Seats, rev int64) {
+	if f := p.feeds[id]; f != nil && rev > f.seatsRev {
+		f.seats, f.seatsRev = seats, rev
+		p.committer.review(f)
+	}
+}
+
+// NoteDismissal says when a room last lost a relay. That relay keeps the room's packets, and stays among its sources, until
+// the head in the room's key has passed them. So a log writes that head more often for a while.
+func (p *Publisher) NoteDismissal(id room.ID, at clock.Time) {
+	if f := p.feeds[id]; f != nil {
+		f.dismissal = max(f.dismissal, at)
+	}
+}
+
+// HoldsRooms reports whether the publisher has a room, or one whose release the ledger has yet to hear of.
+// If the mixer stopped before that, the room's next mixer would have to wait until it was marked down.
+func (p *Publisher) HoldsRooms() bool {
+	c, usesLog := p.committer.(*logCommitter)
+	return len(p.feeds) > 0 || usesLog && len(c.tenures) > 0
 }
 
 // Backlog returns the bytes of memory taken by the parts that await their commit.
@@ -285,18 +327,7 @@ func extend(h *feed.Head, part Part) {
 		h.Anchors = append(slices.Clip(h.Anchors), feed.Anchor{Segment: part.Number.Segment(), At: part.Anchor})
 	}
 	h.Next, h.Cursors, h.Settled, h.Offsets = part.Number+1, part.Cursors, part.Settled, part.Offsets
-	h.Messaged = part.Messaged
-}
-
-// refuse drops the room's parts that have passed no seat check, and has it compose them again.
-func (p *Publisher) refuse(f *feedState, seatsRev int64) {
-	p.counts.Refused++
-	if f.packed > f.clearedParts() && f.head.Epoch == f.bid.Epoch {
-		p.retract(f)
-	}
-	f.parts = slices.Delete(f.parts, f.clearedParts(), len(f.parts))
-	p.repack(f)
-	p.resume(f, seatsRev)
+	h.Messaged, h.Overdraft = part.Messaged, part.Overdraft
 }
 
 // repack abandons the room's flights, so that its parts go into new packs.
@@ -307,19 +338,6 @@ func (p *Publisher) repack(f *feedState) {
 	f.packing++
 	f.packed, f.saved, f.initPacked, f.pagePacked, f.airPacked = 0, false, false, false, 0
 	p.enqueue(f)
-}
-
-// claims returns jobs for the rooms that await their claim.
-func (p *Publisher) claims() (jobs []Job) {
-	for feeds := range slices.Chunk(slices.DeleteFunc(p.unclaimed, p.released), ledger.HeadsPerTxn) {
-		job := &claimJob{writer: p.writer, feeds: feeds}
-		for _, f := range feeds {
-			job.bids = append(job.bids, f.bid)
-		}
-		jobs = append(jobs, job)
-	}
-	p.unclaimed = nil
-	return jobs
 }
 
 func (p *Publisher) released(f *feedState) bool { return p.feeds[f.bid.Room] != f }

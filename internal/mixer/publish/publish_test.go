@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/mixer/deadline"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/room"
@@ -23,6 +26,8 @@ type world struct {
 	ledger *memory.Ledger
 	packs  map[feed.PackID][]byte
 	now    clock.Time
+	// mu guards packs against the reads that a claim has begun ahead of need, which may outlast it.
+	mu sync.Mutex
 
 	storesDown bool
 	// The next transaction's answer is lost, or the transaction is delayed into late.
@@ -53,11 +58,15 @@ func (w *world) Write(_ context.Context, p pack.Pack) error {
 	if w.storesDown {
 		return errTimeout
 	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	w.packs[p.ID] = bytes.Join(p.Chunks, nil)
 	return nil
 }
 
 func (w *world) Read(_ context.Context, ref feed.Ref) ([]byte, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	if data := pack.Slice(w.packs[ref.Pack], ref); ref.Proves(data) {
 		return data, nil
 	}
@@ -116,10 +125,11 @@ type mixer struct {
 	*Publisher
 	w    *world
 	next map[room.ID]Part
+	lag  time.Duration // with which parts are cut
 }
 
 func (w *world) mixer(writer, epoch uint64, rooms ...room.ID) *mixer {
-	m := &mixer{New(writer), w, map[room.ID]Part{}}
+	m := &mixer{New(writer), w, map[room.ID]Part{}, 0}
 	for _, id := range rooms {
 		_, err := w.ledger.Do(w.t.Context(), ledger.Txn{
 			If: []ledger.Compare{ledger.Absent(ledger.HeadKey(id))}, Then: []ledger.Op{ledger.NewFeed(id, &feed.Head{Profile: feed.Standard})},
@@ -141,6 +151,7 @@ func (m *mixer) add(id room.ID, letters string) {
 			part.Anchor = 1
 		}
 		part.Position = room.Position{Mixer: m.writer, Composed: uint64(part.Number) + 1}
+		part.Deadline, part.Late = deadline.Of(m.w.now.Add(-m.lag)), m.lag > deadline.Tolerance
 		m.Add(part)
 		m.next[id] = Part{Room: id, Turn: part.Turn, SeatsRev: part.SeatsRev, Number: part.Number + 1}
 	}
@@ -261,7 +272,7 @@ func TestBacklogsDrainInTurnAndHoldUpNoLiveRoom(t *testing.T) {
 		m.add(id, strings.Repeat("a", 40))
 	}
 	m.add("live", "x")
-	m.want("live committed 1, red committed 2, green committed 2, blue committed 2, red committed 8, green committed 8, blue committed 8")
+	m.want("red committed 2, green committed 2, blue committed 2, live committed 1, red committed 8, green committed 8, blue committed 8")
 	second := m.settle()
 	if !strings.HasPrefix(second, "red committed 16, red committed 24, red committed 32") || strings.Contains(second, "blue") {
 		t.Errorf("the second turns begin with: %s", second)
@@ -331,7 +342,7 @@ func TestASeatChangeRefusesOneRoomAndAllBehindIt(t *testing.T) {
 	first := m.poll()
 	m.add("red", "b")
 	m.add("blue", "y")
-	w.now = w.now.Add(gatherTime)
+	w.now = w.now.Add(deadline.Tolerance)
 	second := m.poll()
 	m.add("red", "c")
 	w.kick("red")

@@ -10,8 +10,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/recording/bucket"
+	"kiteline.dev/kiteline/internal/recording/commitlog"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -26,8 +29,11 @@ type Service struct {
 	poke   chan struct{}
 	warn   rate.Sometimes
 
+	formatReached sync.Once
+
 	mu        sync.Mutex
 	publisher *Publisher
+	wantedLog *LogConfig // until the publisher has taken it
 }
 
 // NewService returns a service that does nothing until it is run.
@@ -50,6 +56,8 @@ func NewService(kv ledger.KV, b bucket.Bucket, spool Spool, c *clock.Clock, metr
 	count("parts_committed_total", "Parts saved and announced.", &counts.Committed)
 	count("commits_refused_total", "Times that a room's parts were refused, and composed again.", &counts.Refused)
 	count("parts_overflowed_total", "Parts dropped because their room had too many under way.", &counts.Overflowed)
+	count("logs_closed_total", "Times that this mixer found its commit log closed, and claimed its rooms into another.", &counts.Closed)
+	count("claims_total", "Rooms that this mixer has claimed into a commit log.", &counts.Claimed)
 	count("publish_retries_total", "Claims, writes and commits that were tried again.", &counts.Retried)
 	metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "kiteline_mixer_backlog_bytes",
@@ -60,6 +68,47 @@ func NewService(kv ledger.KV, b bucket.Bucket, spool Spool, c *clock.Clock, metr
 		return float64(s.publisher.Backlog())
 	}))
 	return s
+}
+
+// UseLog is [Publisher.UseLog], which the service repeats until that succeeds.
+func (s *Service) UseLog(config LogConfig) { s.change(func(*Publisher) { s.wantedLog = &config }) }
+
+// parallelReadsOfS3 is how many heads a claim reads from S3 at once. A takeover has one claim for each 100 rooms.
+// From disks it reads them all at once, since the reads of one pack then share a request.
+const parallelReadsOfS3 = 16
+
+// FollowFormat has the publisher of an announced node commit to a log as soon as the ledger's format allows that. A mixer calls it
+// in each round, before it claims any room. It takes the publisher's lock only once. The node's [node.Node.Confirm] must be the service's.
+func (s *Service) FollowFormat(n *node.Node) {
+	if n.Ledger.Superblock().Format < format.CommitLogs {
+		return
+	}
+	s.formatReached.Do(func() {
+		config := LogConfig{Holder: ledger.Holder{Node: n.Name, Run: n.Run}, Witness: n.AwaitWitnessesOfWrites, ParallelReads: ledger.HeadsPerTxn}
+		if n.S3 != "" {
+			config.ParallelReads = parallelReadsOfS3
+		}
+		s.UseLog(config)
+	})
+}
+
+// Confirm is [Publisher.Confirm].
+func (s *Service) Confirm(q commitlog.Question) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.publisher.Confirm(q)
+}
+
+// NoteDismissal is [Publisher.NoteDismissal].
+func (s *Service) NoteDismissal(id room.ID, at clock.Time) {
+	s.change(func(p *Publisher) { p.NoteDismissal(id, at) })
+}
+
+// HoldsRooms is [Publisher.HoldsRooms].
+func (s *Service) HoldsRooms() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.publisher.HoldsRooms()
 }
 
 // Claim is [Publisher.Claim].
@@ -110,6 +159,9 @@ func (s *Service) Run(ctx context.Context, tell func([]Outcome)) {
 		case <-timer.C:
 		}
 		s.mu.Lock()
+		if s.wantedLog != nil && s.publisher.UseLog(*s.wantedLog) {
+			s.wantedLog = nil
+		}
 		now := s.clock.Now()
 		jobs, wake := s.publisher.Poll(now)
 		outcomes := s.publisher.Outcomes()

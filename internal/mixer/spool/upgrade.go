@@ -13,6 +13,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/recording/bucket"
+	"kiteline.dev/kiteline/internal/recording/commitlog"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -65,7 +66,7 @@ func (u Upgrade) commit(ctx context.Context, rooms map[room.ID][]record) error {
 	p, chains := publish.New(rand.Uint64()), map[room.ID][]record{}
 	for i, id := range ids {
 		chain := continuing(&heads[i].Head, rooms[id])
-		if heads[i].Rev == 0 || len(chain) == 0 {
+		if overtaken := heads[i].Tenure != (ledger.Tenure{}); heads[i].Rev == 0 || overtaken || len(chain) == 0 {
 			continue
 		}
 		var init []byte
@@ -127,12 +128,15 @@ func feedOn(p *publish.Publisher, o publish.Outcome, chain []record) ([]record, 
 // verify fails if a feed lacks its backlog. A revocation may have refused the last few parts of that.
 func (u Upgrade) verify(ctx context.Context, rooms map[room.ID][]record) (overtaken error) {
 	ids := slices.Sorted(maps.Keys(rooms))
-	heads, err := ledger.Heads(ctx, u.Ledger, ids)
+	heads, err := (&commitlog.Reader{Read: u.Bucket.Read}).Heads(ctx, u.Ledger, ids)
 	if err != nil {
 		return err
 	}
 	for i, id := range ids {
-		head, records := &heads[i].Head, rooms[id]
+		head, records := &heads[i].Head.Head, rooms[id]
+		if heads[i].Err != nil {
+			return heads[i].Err
+		}
 		if heads[i].Rev == 0 || heads[i].Deleted {
 			continue
 		}

@@ -7,9 +7,11 @@ import (
 
 // These are the most that rooms may book of a node's resources. Admission goes by them too, and gives the reasons.
 const (
-	RelayShare = 0.61
+	RelayShare = 0.59
 	MixerShare = 0.94
 	LinkShare  = 0.9
+	// RelayRoomShare is the part of RelayShare that new rooms may book. The rest is for the guests of those that are open.
+	RelayRoomShare = 0.54
 )
 
 // regrowth is by what factor a loan must grow to count as a new one.

@@ -16,9 +16,13 @@ import (
 // A Tariff is what rooms of one kind cost.
 type Tariff struct {
 	Receive, Forward int64 // A relay's CPU for each speaker, and for each pair of a speaker and a listener.
-	Encode, Decode   int64 // A mixer's CPU for the feed, and for each speaker.
-	Store            int64 // The stores' CPU for all copies.
-	Stream, Feed     int64 // One speaker's packets, with headers and repair at 5% loss, and one copy of the feed.
+	// StockReceive and StockForward are added to those in a synthetic room with a stock client, who needs a short tick, FEC and
+	// transport-cc. A real room's price assumes such clients.
+	StockReceive, StockForward int64
+
+	Encode, Decode int64 // A mixer's CPU for the feed, and for each speaker.
+	Store          int64 // The stores' CPU for all copies.
+	Stream, Feed   int64 // One speaker's packets, with headers and repair at 5% loss, and one copy of the feed.
 	// Track is one copy of a speaker's saved track. Late frames alone are within admission's slack.
 	Track int64
 	// largeTiles is how many speakers each listener is priced for. With more cameras they get smaller layers, which cost less in all.
@@ -29,18 +33,17 @@ type Tariff struct {
 	largeCameras int
 }
 
+// The relay's prices are fitted to rooms of one to nine speakers. See journal/what-a-full-relay-costs.md.
 var (
 	standardTariff = Tariff{
-		Receive: 350, Forward: 90, Encode: 2000, Decode: 250, Store: 900, Stream: 43_000, Feed: 102_000, largeTiles: room.MaxSeats,
+		Receive: 570, Forward: 46, StockReceive: 120, StockForward: 120,
+		Encode: 2000, Decode: 250, Store: 900, Stream: 43_000, Feed: 102_000, largeTiles: room.MaxSeats,
 	}
 	thinTariff = Tariff{
-		Receive: 150, Forward: 30, Encode: 800, Decode: 100, Store: 350, Stream: 8_000, Feed: 13_000, largeTiles: room.MaxSeats,
+		Receive: 245, Forward: 11, StockReceive: 55, StockForward: 21,
+		Encode: 800, Decode: 100, Store: 350, Stream: 8_000, Feed: 13_000, largeTiles: room.MaxSeats,
 	}
 )
-
-// StockSurcharge is how much more a synthetic room costs a relay if it has stock clients, who need a short tick,
-// downlink FEC and transport-cc. journal/admission.md has the measurement.
-const StockSurcharge = 0.5
 
 // Handshake is a relay's CPU time for one connection, from the offer to the keys, on a core of typical speed.
 const Handshake = 1700 * time.Microsecond
@@ -80,6 +83,12 @@ func (c Cost) Plus(d Cost) Cost { return Cost{c.CPU + d.CPU, c.Bytes + d.Bytes} 
 func (t *Tariff) Relay(speakers int) Cost {
 	n, pairs := int64(speakers), int64(min(speakers, t.largeTiles)*(speakers-1))
 	return Cost{t.Receive*n + t.Forward*pairs, t.Stream * (pairs + 2*n)}
+}
+
+// StockSurcharge returns the CPU that stock clients add to a relay's price.
+func (t *Tariff) StockSurcharge(speakers int) int64 {
+	n := int64(speakers)
+	return t.StockReceive*n + t.StockForward*n*(n-1)
 }
 
 // Mixer returns a mixer's price. A real room may cost more with fewer speakers on air, so its price is for the costliest number.

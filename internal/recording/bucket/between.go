@@ -41,7 +41,7 @@ func (d *Disks) Fetch(ctx context.Context, id feed.PackID) ([]byte, error) {
 	var best []byte
 	var failures error
 	conclusion := ErrNoCopy
-	for _, p := range line {
+	for _, p := range d.peersOf(line) {
 		data, err := p.ask(ctx, request{Verb: verbFetch, Ref: feed.Ref{Pack: id}})
 		if err != nil && !refused(err) {
 			conclusion = nil

@@ -27,21 +27,25 @@ type Bucket interface {
 // A Client is a node's Bucket.
 type Client interface {
 	Bucket
+	// Begin is Read for a caller with many reads, who need not have a goroutine for each.
+	Begin(ctx context.Context, ref feed.Ref) *PendingRead
 	// Unreachable names the stores that do not answer this node.
 	Unreachable() []string
 }
 
 // Lacking returns an error if fewer than need stores are up and in a node's reach. A cell
-// with fewer stores than that needs them all. S3 is not checked.
+// with fewer stores than that needs them all. A node that needs a [Quorum] also needs the quorum's zones. S3 is not checked.
 func Lacking(n *node.Node, c Client, need int) error {
-	stores, unreachable, usable := n.Mirror.Nodes(ledger.Store), c.Unreachable(), 0
-	for _, store := range stores {
-		if store.State != ledger.Down && !slices.Contains(unreachable, store.Name) {
-			usable++
-		}
-	}
-	if need = max(1, min(need, len(stores))); usable < need && n.S3 == "" {
-		return fmt.Errorf("%d stores are up and in reach, and this node needs %d", usable, need)
+	stores, unreachable := n.Mirror.Nodes(ledger.Store), c.Unreachable()
+	usable := slices.DeleteFunc(slices.Clone(stores), func(s ledger.Node) bool {
+		return s.State == ledger.Down || slices.Contains(unreachable, s.Name)
+	})
+	switch need = max(1, min(need, len(stores))); {
+	case n.S3 != "":
+	case len(usable) < need:
+		return fmt.Errorf("%d stores are up and in reach, and this node needs %d", len(usable), need)
+	case need >= Quorum && !ledger.QuorumOf(stores).SpannedBy(usable):
+		return fmt.Errorf("the stores that are up and in reach are all in zone %s, and this node needs two zones", usable[0].Zone)
 	}
 	return nil
 }

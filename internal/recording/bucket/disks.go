@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
@@ -21,6 +20,7 @@ type Disks struct {
 	mesh          *mesh.Mesh
 	mirror        *ledger.Mirror
 	writes, reads *patience
+	queued        readQueues
 	generation    uint64 // of the ledger that this run of the node is bound to
 
 	mu    sync.Mutex
@@ -57,7 +57,7 @@ func (d *Disks) peer(store ledger.Node) *peer {
 // lineUp returns every store in the order in which to try them for a pack: those
 // that are up and trusted, the doubted, and last those that are not up, of which
 // it also returns the count.
-func (d *Disks) lineUp(id feed.PackID) (line []*peer, notUp int) {
+func (d *Disks) lineUp(id feed.PackID) (line []ledger.Node, notUp int) {
 	var tiers [3][]ledger.Node
 	for _, s := range d.mirror.Nodes(ledger.Store) {
 		switch trusted, _ := d.peer(s).standing(); {
@@ -70,11 +70,18 @@ func (d *Disks) lineUp(id feed.PackID) (line []*peer, notUp int) {
 		}
 	}
 	for _, tier := range tiers {
-		for _, s := range rank(id, tier) {
-			line = append(line, d.peer(s))
-		}
+		line = append(line, rank(id, tier)...)
 	}
 	return line, len(tiers[2])
+}
+
+// peersOf returns the way to each of some stores.
+func (d *Disks) peersOf(stores []ledger.Node) []*peer {
+	peers := make([]*peer, len(stores))
+	for i, s := range stores {
+		peers[i] = d.peer(s)
+	}
+	return peers
 }
 
 var errNoStores = errors.New("no store has joined the cell")
@@ -82,93 +89,53 @@ var errNoStores = errors.New("no store has joined the cell")
 // Write implements [Bucket]. It sends the pack once, to a store that passes it on
 // to the other two, because a mixer's CPU is the scarcest in the cell.
 func (d *Disks) Write(ctx context.Context, pk pack.Pack) error {
-	line, notUp := d.lineUp(pk.ID)
-	if len(line) == 0 {
+	stores, notUp := d.lineUp(pk.ID)
+	if len(stores) == 0 {
 		return fmt.Errorf("write pack %s: %w", pk.ID, errNoStores)
 	}
-	need := min(Quorum, len(line))
-	homes := line[:max(need, min(Copies, len(line)-notUp))]
+	quorum := ledger.QuorumOf(stores)
+	homes := stores[:max(quorum.Stores, min(Copies, len(stores)-notUp))]
+	spanZones(stores, len(homes), quorum)
+	line := d.peersOf(stores)
 
 	var tries sync.WaitGroup
 	defer tries.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	var saved holders
-	err := d.writes.hedge(ctx, len(line), &tries, func(i int) { line[i].doubt() }, func(i int) (bool, error) {
-		if saved.has(line[i].name) {
+	saved, replaced := holders{quorum: quorum, listed: slices.Clone(stores)}, false
+	late := func(i int) {
+		if line[i].doubt(); i > 0 || replaced {
+			return
+		}
+		// No later try has begun, so the line can still change.
+		if laggard, spare, found := saved.laggard(stores, len(homes)); found {
+			line[laggard].doubt()
+			stores[laggard], stores[spare], line[laggard], line[spare] = stores[spare], stores[laggard], line[spare], line[laggard]
+			replaced = true
+		}
+	}
+	err := d.writes.hedge(ctx, len(line), &tries, late, func(i int) (bool, error) {
+		if !saved.helpedBy(stores[i]) {
 			return false, nil
 		}
 		var onward []string
-		for _, p := range homes[min(i+1, len(homes)):] {
-			onward = append(onward, p.name)
+		for _, s := range homes[min(i+1, len(homes)):] {
+			onward = append(onward, s.Name)
 		}
 		// A quorum may be put together from the answers of several tries.
 		told := 0
-		err := line[i].write(ctx, pk, d.generation, onward, need, func(store string) {
-			if told++; saved.add(store) >= need && told < need {
+		err := line[i].write(ctx, pk, d.generation, onward, quorum.Stores, func(store string) {
+			if told++; saved.add(store) && told < quorum.Stores {
 				cancel()
 			}
 		})
-		return saved.count() >= need, err
+		return saved.shortfall() == nil, err
 	})
-	if count := saved.count(); count < need {
-		return fmt.Errorf("pack %s is on %d of the %d stores that it needs: %w", pk.ID, count, need, err)
+	if shortfall := saved.shortfall(); shortfall != nil {
+		return fmt.Errorf("pack %s %w: %w", pk.ID, shortfall, err)
 	}
 	return nil
-}
-
-// holders is the set of stores that have synced a pack.
-type holders struct {
-	mu    sync.Mutex
-	names []string
-}
-
-func (h *holders) add(name string) (count int) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if !slices.Contains(h.names, name) {
-		h.names = append(h.names, name)
-	}
-	return len(h.names)
-}
-
-func (h *holders) has(name string) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return slices.Contains(h.names, name)
-}
-
-func (h *holders) count() int {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return len(h.names)
-}
-
-// Read implements [Bucket].
-func (d *Disks) Read(ctx context.Context, ref feed.Ref) ([]byte, error) {
-	line, _ := d.lineUp(ref.Pack)
-	if len(line) == 0 {
-		return nil, fmt.Errorf("read from pack %s: %w", ref.Pack, errNoStores)
-	}
-	var found atomic.Pointer[[]byte]
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	err := d.reads.hedge(ctx, len(line), new(sync.WaitGroup), func(i int) { line[i].doubt() }, func(i int) (bool, error) {
-		data, err := line[i].read(ctx, ref)
-		if err != nil {
-			return false, err
-		}
-		if !ref.Proves(data) {
-			return false, fmt.Errorf("%s sent the wrong bytes", line[i].name)
-		}
-		found.Store(&data)
-		return true, nil
-	})
-	if data := found.Load(); data != nil {
-		return *data, nil
-	}
-	return nil, fmt.Errorf("no store can give %d bytes of pack %s now: %w", ref.Size, ref.Pack, err)
 }
 
 // Unreachable implements [Client].

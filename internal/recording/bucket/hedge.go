@@ -12,6 +12,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/sys/retry"
+	"kiteline.dev/kiteline/internal/sys/stack"
 )
 
 // hedgeReserve covers the calls that a busy node has in flight at a store that dies.
@@ -68,6 +69,7 @@ func (p *patience) hedge(
 			started++
 			overdue.Reset(p.limit())
 			running.Go(func() {
+				stack.Grow()
 				began := time.Now()
 				done, err := try(i)
 				if done {

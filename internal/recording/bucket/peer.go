@@ -15,7 +15,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
-	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/sys/fetch"
 	"kiteline.dev/kiteline/internal/wire/mesh"
@@ -195,17 +194,34 @@ func (p *peer) ask(ctx context.Context, req request) (body []byte, err error) {
 	return body, err
 }
 
-// read asks for some bytes of a pack, unless ctx has ended by the time that a stream is free. A request
-// that has been sent outlives ctx, because a late answer is cheaper to let in than a new stream is to open.
-func (p *peer) read(ctx context.Context, ref feed.Ref) (body []byte, err error) {
-	err = p.call(context.WithoutCancel(ctx), func(conn net.Conn) error {
-		if ctx.Err() != nil {
+// read asks for some runs of bytes at once, and calls got with each answer. It asks for those that wanted returns once a stream is free.
+// Requests that have been sent outlive their callers, because a late answer is cheaper to let in than a new stream is to open.
+func (p *peer) read(wanted func() []*PendingRead, got func(*PendingRead, []byte, error)) error {
+	return p.call(context.Background(), func(conn net.Conn) error {
+		reads := wanted()
+		if len(reads) == 0 {
 			return refusal("the read is no longer wanted")
 		}
-		body, err = roundTrip(conn, request{Verb: verbRead, Ref: ref})
-		return err
+		return exchangeReads(conn, reads, got)
 	})
-	return body, err
+}
+
+func exchangeReads(conn net.Conn, reads []*PendingRead, got func(*PendingRead, []byte, error)) error {
+	requests := make([]byte, 0, len(reads)*requestSize)
+	for i, r := range reads {
+		requests = request{Verb: verbRead, Need: uint8(len(reads) - 1 - i), Ref: r.ref}.append(requests)
+	}
+	if _, err := conn.Write(requests); err != nil {
+		return err
+	}
+	for _, r := range reads {
+		body, err := readAnswer(conn)
+		if err != nil && !refused(err) {
+			return err
+		}
+		got(r, body, err)
+	}
+	return nil
 }
 
 func roundTrip(conn net.Conn, req request) ([]byte, error) {

@@ -13,7 +13,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -40,6 +39,7 @@ type S3 struct {
 	client         minio.Core
 	bucket, prefix string
 	writes, reads  *patience
+	queued         readQueues
 	watchdog       *watchdog
 	// holdLease returns nil while packs may be written.
 	holdLease func(context.Context) error
@@ -141,27 +141,6 @@ func putOptions(data []byte) minio.PutObjectOptions {
 			"X-Amz-Checksum-Crc32c": base64.StdEncoding.EncodeToString(order.AppendUint32(nil, feed.Checksum(data))),
 		},
 	}
-}
-
-// Read implements [Bucket].
-func (s *S3) Read(ctx context.Context, ref feed.Ref) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var found atomic.Pointer[[]byte]
-	err := s.reads.hedge(ctx, s3Tries, new(sync.WaitGroup), func(int) {}, func(int) (bool, error) {
-		data, err := s.get(ctx, ref.Pack, fmt.Sprintf("bytes=%d-%d", ref.Offset, ref.Offset+ref.Size-1))
-		if err == nil && !ref.Proves(data) {
-			err = s.explain("read", ref.Pack, pack.ErrDamaged)
-		}
-		if err == nil {
-			found.Store(&data)
-		}
-		return err == nil, err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return *found.Load(), nil
 }
 
 // Unreachable implements [Client]. All mixers have the same S3, so none would do better.

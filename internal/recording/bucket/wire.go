@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -16,8 +17,8 @@ import (
 	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
-// Protocol names the mesh stream on which a store is asked. A stream carries one
-// request at a time, and each answer is a status, a length and that many bytes.
+// Protocol names the mesh stream on which a store is asked. A stream's requests are answered
+// one at a time, and each answer is a status, a length and that many bytes.
 const Protocol = "kiteline-store/1"
 
 type verb uint8
@@ -27,7 +28,8 @@ const (
 	// and then the pack. Each copy is answered for as it succeeds or fails, with its
 	// store's name, until Need have succeeded or none is left.
 	verbWrite verb = iota + 1
-	// verbRead asks for the bytes of a Ref.
+	// verbRead asks for the bytes of a Ref. Need says how many more reads have been sent with it,
+	// so that a store may write all their answers at once.
 	verbRead
 	// verbFetch asks for a whole pack, even a damaged one.
 	verbFetch
@@ -88,11 +90,15 @@ func (r refusal) Error() string { return string(r) }
 func refused(err error) bool { return errors.As(err, new(refusal)) }
 
 func writeAnswer(conn net.Conn, body []byte, err error) error {
+	return mesh.Send(conn, appendAnswer(nil, body, err)...)
+}
+
+func appendAnswer(chunks [][]byte, body []byte, err error) [][]byte {
 	status := statusOK
 	if err != nil {
 		status, body = statusRefused, []byte(err.Error())
 	}
-	return mesh.Send(conn, order.AppendUint32([]byte{status}, uint32(len(body))), body)
+	return append(chunks, order.AppendUint32(append(make([]byte, 0, answerSize), status), uint32(len(body))), body)
 }
 
 func readAnswer(r io.Reader) ([]byte, error) {
@@ -155,7 +161,7 @@ func answer(ctx context.Context, conn net.Conn, s Server, req request) error {
 	case verbWrite:
 		return answerWrite(ctx, conn, s, req)
 	case verbRead:
-		return lend(conn, func(use func([]byte)) error { return s.Read(req.Ref, use) })
+		return answerReads(conn, s, req, nil, 0)
 	case verbFetch:
 		return lend(conn, func(use func([]byte)) error { return s.Fetch(req.Ref.Pack, use) })
 	case verbList:
@@ -170,6 +176,25 @@ func answer(ctx context.Context, conn net.Conn, s Server, req request) error {
 	default:
 		return fmt.Errorf("unknown request %d", req.Verb)
 	}
+}
+
+// answerReads answers a read, and those that were sent with it. It has been lent the bytes of the earlier answers, which have some size.
+func answerReads(conn net.Conn, s Server, req request, earlier [][]byte, size int) (broken error) {
+	proceed := func(data []byte, err error) error {
+		answers, size := appendAnswer(earlier, data, err), size+len(data)
+		if req.Need == 0 || size >= batchBytes {
+			return mesh.Send(conn, answers...)
+		}
+		next, err := readRequest(conn)
+		if err != nil || next.Verb != verbRead || next.Need != req.Need-1 {
+			return cmp.Or(err, errors.New("a batch of reads is malformed"))
+		}
+		return answerReads(conn, s, next, answers, size)
+	}
+	if err := s.Read(req.Ref, func(data []byte) { broken = proceed(data, nil) }); err != nil {
+		return proceed(nil, err)
+	}
+	return broken
 }
 
 // lend answers with bytes that are ours only during a call.

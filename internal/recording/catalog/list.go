@@ -22,6 +22,7 @@ type End struct{ Decided, Written clock.Time }
 
 // List returns up to limit recordings that follow a cursor, wherever their heads are, in the order in which their rooms ended.
 // Those of live rooms come last. It reads the ledger's heads, limit entries of the catalog, and about half as many pages.
+// The head of a feed that a log continues is only its checkpoint.
 //
 // ends has the times of rooms that have ended. A feed that has yet to close is placed there, since its final position is no earlier.
 // Among the live ones, it could close behind a cursor. If the cursor may have passed that place before the end was written, it comes then.

@@ -25,6 +25,7 @@ func TestAHeadOfAnOlderFormatIsRead(t *testing.T) {
 func TestAHeadKeepsTheFieldsOfALaterBuild(t *testing.T) {
 	head := sampleHead()
 	head.Offsets, head.Recent[1].Bundled = Offsets{{Source: 2, Before: 1e15}, {Source: 5, Before: 1e15 - 40}}, true
+	head.Overdraft = Overdraft{70_000, 0}
 	if got, err := DecodeHead(head.Encode()); err != nil || !reflect.DeepEqual(got, head) {
 		t.Errorf("got %+v, %v", got, err)
 	}

@@ -37,6 +37,7 @@ const (
 	fieldPolicy
 	fieldRehearsal
 	fieldDetours
+	fieldOverdraft
 )
 
 // bundledBit marks a Ref as Bundled, in its encoded size. No pack is that large.
@@ -124,6 +125,13 @@ func (h *Head) encodeFields() []byte {
 	if h.Rehearsal {
 		e.field(fieldRehearsal, func(e *encoder) { e.flag(true) })
 	}
+	if len(h.Overdraft) > 0 {
+		e.field(fieldOverdraft, func(e *encoder) {
+			for _, size := range h.Overdraft {
+				e.number(uint64(size))
+			}
+		})
+	}
 	return append(e.buf, h.Unknown...)
 }
 
@@ -184,6 +192,10 @@ func (h *Head) decodeFields(d decoder) error {
 		case fieldDetours:
 			for len(value.buf) > 0 {
 				h.Detours = append(h.Detours, Detour{Part(value.number()), Part(value.number()), value.ref()})
+			}
+		case fieldOverdraft:
+			for len(value.buf) > 0 {
+				h.Overdraft = append(h.Overdraft, uint32(value.number()))
 			}
 		case fieldSettled:
 			h.Settled = value.bytes()
@@ -343,4 +355,13 @@ func (d *decoder) refs() []Ref {
 		refs[i] = d.ref()
 	}
 	return refs
+}
+
+// Varints returns the numbers that lie end to end in data, and reports whether it holds nothing else.
+func Varints(data []byte) (numbers []uint64, ok bool) {
+	d := decoder{buf: data}
+	for len(d.buf) > 0 {
+		numbers = append(numbers, d.number())
+	}
+	return numbers, d.done()
 }

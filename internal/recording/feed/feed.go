@@ -10,6 +10,8 @@ import "time"
 const (
 	// SegmentDuration is the length of every segment.
 	SegmentDuration = time.Second
+	// PartLength is the mean length of a part. [Profile.Duration] gives the exact one.
+	PartLength = SegmentDuration / PartsPerSegment
 	// PartsPerSegment is how many LL-HLS parts a segment is cut into.
 	PartsPerSegment = 2
 	// MaxBacklog is how much of a feed its mixer keeps in memory while the ledger or the stores
@@ -35,7 +37,7 @@ func (p Part) Index() int { return int(p % PartsPerSegment) }
 // A Profile names a set of media rates. A room keeps its profile for life.
 type Profile string
 
-// The profiles of docs/scenarios.md.
+// The profiles of docs/reference/scenarios.md.
 const (
 	Standard Profile = "standard"
 	Thin     Profile = "thin"

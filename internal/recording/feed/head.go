@@ -73,6 +73,8 @@ type Head struct {
 	Cursors []byte
 	// Messaged is the version of the last of the application's messages that is in a saved part, or 0.
 	Messaged uint64
+	// Overdraft is of the last part. Only mixers read it.
+	Overdraft Overdraft
 	// Offsets say how much of each source's packet log the saved parts have dealt with.
 	Offsets Offsets
 	// Settled says which of the packets past the offsets need no saving. Only mixers read it.
@@ -88,6 +90,10 @@ type Head struct {
 	// Unknown holds the encoded fields of a later build, which this one passes on as they are.
 	Unknown []byte
 }
+
+// An Overdraft says for each rung of a ladder by how many bytes a segment's first part has exceeded its share of the declared peak.
+// The second part must make up for that, whoever encodes it. A part that ends its segment has none.
+type Overdraft []uint32
 
 // An Offset is a place in the packet log of one of a room's sources. Each packet
 // before it is in a saved part, mixed or in its speaker's track, or is not to be saved.

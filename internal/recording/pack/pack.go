@@ -53,6 +53,7 @@ const (
 	AirNews     // what a live room's air log has gained, and who is on air, as JSON; it is beside the first part that those seats govern
 	Image       // one that was uploaded for a room's layouts
 	Uptime      // the cell's uptime and the catalog that it covers, as JSON; it is no room's
+	Directory   // where the proposals of a commit log's rooms are; it is no room's
 )
 
 // Late stands for the number of the part in the labels of an addendum, which belongs to none.
@@ -63,7 +64,7 @@ type Label struct {
 	Room room.ID
 	Kind Kind
 	// Part is the number of a Part, Bundle or Track, the Next of a Checkpoint or a Proposal, a Fence's revision,
-	// the time of an UnsentEnd end, the seats' version of AirNews, the seconds of an Uptime,
+	// the time of an UnsentEnd end, the seats' version of AirNews, the seconds of an Uptime, the term of a Directory's log,
 	// or the recovery generation of a recovery's Head or AirLog.
 	Part feed.Part
 }

@@ -26,7 +26,7 @@ var errOutvoted = errors.New("most of the stores obey this ledger, so nothing wa
 	"If instead the ledger and most of the stores were all restored from copies, pass --force. " + lateBackup)
 
 // lateBackup is the way out if a cell on empty folders has opened rooms before its backup was there.
-const lateBackup = "If this cell started empty and the backup came late, see \"A backup that came late\" in docs/operating.md"
+const lateBackup = "If this cell started empty and the backup came late, see \"A backup that came late\" in docs/operations/recovering.md"
 
 // nextIdentity returns the identity for the rebuilt ledger, or why the ledger must be left alone.
 func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
@@ -136,22 +136,24 @@ func (r *recovery) checkNoOtherLedger(ctx context.Context, refusing []int) error
 //
 // A pack is on two stores at least, so one may be absent or empty. Two may be empty if none is absent: that is
 // how a backup is restored, and a store is backed up only when it has all of its share.
+// All the stores of one zone may be absent or empty, if the others have been audited under the cell's last zoning.
 func (r *recovery) countStores(ctx context.Context) error {
 	if r.storage != ledger.OnDisks {
 		return nil
 	}
-	empty := 0
-	for _, s := range r.sources {
+	var withPacks []int
+	for i, s := range r.sources {
 		packRanges, err := s.Ranges(ctx)
 		if err != nil {
 			return err
 		}
-		if len(packRanges) == 0 {
-			empty++
+		if len(packRanges) > 0 {
+			withPacks = append(withPacks, i)
 		}
 	}
 	latest := r.latestSuperblock()
-	absent, filled := slices.Clone(r.absent), len(r.sources)-empty
+	absent, filled, empty := slices.Clone(r.absent), len(withPacks), len(r.sources)-len(withPacks)
+	r.sparesZone = r.needsNoMoreStores(withPacks)
 	if unnamed := latest.Stores - len(r.sources) - len(absent); unnamed > 0 {
 		absent = append(absent, slices.Repeat([]string{"one that --store does not name"}, unnamed)...)
 	}
@@ -160,6 +162,8 @@ func (r *recovery) countStores(ctx context.Context) error {
 	const risk = "A pack may be on those alone, so recordings could come back short or not at all, and deleted ones could return"
 	switch lacking := len(absent) + empty; {
 	case lacking < bucket.Quorum || filled == 0 && len(absent) == 0:
+	case r.sparesZone:
+		fmt.Fprintf(r.out, "%d stores are absent or empty. They are all of one zone, and the others have every pack.\n", lacking)
 	case len(absent) > 0:
 		return r.accept(fmt.Sprintf("%d stores are absent (%s), and %d are empty. %s", len(absent), strings.Join(absent, ", "), empty, risk))
 	case lacking >= bucket.Copies:
@@ -196,6 +200,27 @@ func (r *recovery) readsElsewhere() bool {
 // readsReplica reports whether the bucket that is read has the superblock of the ledger's cell, but may not be the ledger's own.
 func (r *recovery) readsReplica() bool {
 	return r.bucketHost != "" && r.remains.HasRooms() && r.superblocks[0].Cell == r.remains.Identity.Cell && r.readsElsewhere()
+}
+
+// acceptRivals returns nil unless a room has two versions of its last parts, and the operator has not agreed to do without both.
+func (r *recovery) acceptRivals(recordings []*recording) error {
+	var rooms []string
+	for _, rec := range recordings {
+		if rec.rivals != nil {
+			rooms = append(rooms, fmt.Sprintf("%s, from part %d, in packs %v and %v", rec.room, rec.head.Next, rec.rivals[0], rec.rivals[1]))
+		}
+	}
+	if len(rooms) == 0 {
+		return nil
+	}
+	risk := fmt.Sprintf("two mixers saved different last parts of %d rooms under one epoch, and no pack says which version viewers got (%s)",
+		len(rooms), strings.Join(rooms[:min(len(rooms), maxListed)], "; "))
+	if !r.force && !r.dryRun {
+		return fmt.Errorf("%s. Nothing was changed. Start and name every store that still exists, "+
+			"or pass --force to end those recordings before the parts in doubt. Their packs are kept", risk)
+	}
+	fmt.Fprintf(r.out, "Warning: %s. Those recordings end before the parts in doubt, whose packs are kept.\n", risk)
+	return nil
 }
 
 // accept returns nil if the operator has agreed to a risk.

@@ -23,7 +23,7 @@ import (
 // Command is `kiteline recover`.
 type Command struct {
 	Join       []string `placeholder:"HOST:PORT" help:"The control nodes, which must be running on empty folders or on a restored backup."`
-	Store      []string `placeholder:"HOST:PORT" help:"Every store of the cell. All but one must be running."`
+	Store      []string `placeholder:"HOST:PORT" help:"Every store of the cell. All but one, or all outside one zone, must be running."`
 	SecretFile string   `type:"path" placeholder:"FILE" help:"The file with the cell's secret."`
 	S3         string   `name:"s3" env:"KITELINE_S3" placeholder:"URL" help:"The cell's bucket, in place of --store."`
 	S3Region   string   `name:"s3-region" env:"KITELINE_S3_REGION" default:"us-east-1" help:"The bucket's region (${default})."`

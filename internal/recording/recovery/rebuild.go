@@ -82,21 +82,22 @@ func (r *recovery) fence(ctx context.Context, inv *inventory) (complete bool, _ 
 // One that has failed a write may hang, so it is asked again only if the others are too few. Its audit copies the rest.
 func (r *recovery) save(ctx context.Context, p pack.Pack) error {
 	var failures []error
-	needed, failedBefore := min(bucket.Quorum, len(r.sources)), r.failedWrite
+	var holding []ledger.Node
+	placed, failedBefore := r.placement(), r.failedWrite
 	r.failedWrite = map[int]bool{}
 	maps.Copy(r.failedWrite, failedBefore)
 	for _, lastResort := range []bool{false, true} {
 		for i, s := range r.sources {
-			if failedBefore[i] != lastResort || lastResort && needed <= 0 {
+			if failedBefore[i] != lastResort || lastResort && placed.quorum.MetBy(holding) {
 				continue
 			}
 			err := s.Write(ctx, p)
 			if r.failedWrite[i], failures = err != nil, append(failures, err); err == nil {
-				needed--
+				holding = append(holding, placed.stores[i])
 			}
 		}
 	}
-	if needed > 0 {
+	if !placed.quorum.MetBy(holding) {
 		return errors.Join(failures...)
 	}
 	return nil
@@ -136,7 +137,7 @@ func (r *recovery) unlistStores(ctx context.Context) error {
 			slices.ContainsFunc(r.superblocks, func(s ledger.Superblock) bool { return s.Name == store.Name || s.Name == "" })
 	})
 	// The rebuilt ledger could not even start without these, so nobody could remove them. It counts on nothing that they hold.
-	givenUp := r.force && len(silent) >= ledger.WitnessQuorum && len(r.sources) >= bucket.Quorum
+	givenUp := (r.force || r.sparesZone) && len(silent) >= ledger.WitnessQuorum && len(r.sources) >= bucket.Quorum
 	for _, store := range silent {
 		switch {
 		case latest.Roster.Excludes(store.Name) || latest.Stores > 0 && len(r.sources) >= latest.Stores:

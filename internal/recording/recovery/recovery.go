@@ -63,6 +63,8 @@ type recovery struct {
 
 	// failedWrite says, by a source's index, whether its latest write has failed.
 	failedWrite map[int]bool
+	// sparesZone says that the stores outside one zone are all that the recovery needs.
+	sparesZone bool
 	// surveyedAgain says that the packs have been read once more, behind the fence.
 	surveyedAgain bool
 	// unsentEnds are the rooms whose end the webhook is to be told of.
@@ -158,8 +160,11 @@ func (r *recovery) survey(ctx context.Context, generation uint64) (inv *inventor
 	if err == nil && r.report(inv, recordings) {
 		err = r.accept("some of what was saved cannot be read on the stores that were named")
 	}
+	if err == nil {
+		err = r.acceptRivals(recordings)
+	}
 	if n := inv.uncopied.Load(); err == nil && n > 0 {
-		err = r.accept(fmt.Sprintf("%d packs with the last parts of live rooms are on one store, "+
+		err = r.accept(fmt.Sprintf("%d packs with the last parts of live rooms are on one store, or in one zone, "+
 			"and no other takes a copy, so make space on those. The parts would be lost with that one disk", n))
 	}
 	switch {
@@ -277,6 +282,7 @@ func (r *recovery) bucketHosts() ledger.BucketHosts {
 
 func (r *recovery) takeInventory(ctx context.Context) (*inventory, error) {
 	inv := newInventory(r.sources)
+	inv.placement = r.placement()
 	inv.copying, inv.generation = !r.dryRun, max(r.latestSuperblock().RecoveryGeneration, r.remains.Identity.RecoveryGeneration)
 	packRanges, err := inv.packRanges(ctx)
 	progress, began := rate.Sometimes{Interval: progressInterval}, time.Now()

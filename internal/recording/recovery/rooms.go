@@ -45,6 +45,8 @@ type recording struct {
 	unindexed []feed.Part
 	// cutParts counts the parts that the ledger had after head.
 	cutParts int
+	// rivals are the packs of two mixers that continue head differently under one epoch. Either may have been announced.
+	rivals []feed.PackID
 	// airLog is the air log that this recovery has rebuilt, and must save. It is empty if the room's final air log is in a pack.
 	airLog room.AirLog
 	// access is what the ledger knew of the bans and the host, if the packs say otherwise.
@@ -148,56 +150,6 @@ func (inv *inventory) resolve(ctx context.Context, r *recording) error {
 	return nil
 }
 
-// A proposal is the head that the commit of a pack asks for.
-type proposal struct {
-	feed.Head
-	pack feed.PackID
-}
-
-func latestFirst(a, b proposal) int {
-	return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.pack.Seq, a.pack.Seq), cmp.Compare(b.Next, a.Next))
-}
-
-// followProposals advances a recording to its latest proposal whose parts were saved. That is the last one
-// of the last epoch, whose packs have one writer. It includes all that was committed, and at most some parts that were about to be.
-func (inv *inventory) followProposals(ctx context.Context, r *recording, entries []pack.Entry) error {
-	var proposals []proposal
-	for _, e := range entries {
-		data, err := inv.read(ctx, e.Ref)
-		if errors.Is(err, errUnreadable) {
-			if err := inv.noteDamage(ctx, e.Ref.Pack); err != nil {
-				return err
-			}
-			continue
-		}
-		var head feed.Head
-		if err == nil {
-			head, err = feed.DecodeHead(data)
-		}
-		if err != nil {
-			return err
-		}
-		if head.Epoch >= r.head.Epoch && head.Next >= r.head.Next {
-			proposals = append(proposals, proposal{head, e.Ref.Pack})
-		}
-	}
-	slices.SortFunc(proposals, latestFirst)
-	for _, p := range proposals {
-		err := inv.checkContinues(ctx, p.Head, r.head)
-		if err == nil {
-			err = inv.checkParts(ctx, p.Head, r.head)
-		}
-		switch {
-		case err == nil:
-			r.head, r.headless = p.Head, false
-			return nil
-		case !errors.Is(err, errUnreadable):
-			return err
-		}
-	}
-	return nil
-}
-
 // checkContinues returns errUnreadable if a proposal would change the last part of a feed that has ended.
 // An earlier recovery may have ended the feed with another mixer's version of that part, which viewers may have fetched.
 func (inv *inventory) checkContinues(ctx context.Context, proposal, head feed.Head) error {
@@ -229,43 +181,52 @@ func (inv *inventory) checkParts(ctx context.Context, proposal, committed feed.H
 	return nil
 }
 
-// ensureSecondCopy copies a proposed pack to another store if only one store has it. If no other store accepts the pack,
+// ensureSecondCopy copies a proposed pack to another store if no quorum has it. If no other store accepts the pack,
 // it is counted in inv.uncopied, and stays in the recording: viewers may have seen its parts, since it may have been
 // committed with a second copy on a disk that is now missing or rolled back.
 func (inv *inventory) ensureSecondCopy(ctx context.Context, id feed.PackID) error {
 	if !inv.copying {
 		return nil
 	}
-	var holders, others []source
-	for _, s := range inv.sources {
+	var holders []source
+	var holding []ledger.Node
+	for i, s := range inv.sources {
 		switch _, err := s.Tail(ctx, id, 1); {
 		case errors.Is(err, fs.ErrNotExist):
-			others = append(others, s)
 		case err == nil || errors.Is(err, pack.ErrDamaged):
-			holders = append(holders, s)
+			holders, holding = append(holders, s), append(holding, inv.placement.stores[i])
 		default:
 			return err
 		}
 	}
-	if len(holders) != 1 || len(others) == 0 {
+	if len(holders) == 0 || inv.placement.quorum.MetBy(holding) {
 		return nil
 	}
-	data, err := holders[0].Tail(ctx, id, pack.MaxSize)
-	if err = cmp.Or(err, pack.Verify(id, data)); errors.Is(err, pack.ErrDamaged) {
+	data, err := readWhole(ctx, id, holders)
+	if errors.Is(err, errUnreadable) {
 		return nil // No store takes it whole. The audits copy what is sound.
 	} else if err != nil {
 		return err
 	}
-	for _, s := range others {
-		if s.Write(ctx, pack.Pack{ID: id, Chunks: [][]byte{data}}) == nil {
-			return nil
+	durable, err := inv.placement.spread(ctx, pack.Pack{ID: id, Chunks: [][]byte{data}}, holding, func(s source) (bool, error) {
+		_, err := s.Tail(ctx, id, 1) // It may have the pack after all, or have stopped answering.
+		if errors.Is(err, fs.ErrNotExist) {
+			return false, nil
 		}
-		if _, err := s.Tail(ctx, id, 1); !errors.Is(err, fs.ErrNotExist) { // It has it after all, or has stopped answering.
-			return err
-		}
+		return true, err
+	})
+	if err == nil && !durable {
+		inv.uncopied.Add(1)
 	}
-	inv.uncopied.Add(1)
-	return nil
+	return err
+}
+
+// readWhole returns a sound copy of a pack from one of its holders.
+func readWhole(ctx context.Context, id feed.PackID, holders []source) ([]byte, error) {
+	return firstSound(holders, func(s source) ([]byte, error) {
+		data, err := s.Tail(ctx, id, pack.MaxSize)
+		return data, cmp.Or(err, pack.Verify(id, data))
+	})
 }
 
 func decodeCataloged(data []byte) (feed.Head, error) {

@@ -34,6 +34,8 @@ const (
 // An inventory is what the tables of all the packs say. Its size follows the number of rooms.
 type inventory struct {
 	sources []source
+	// placement is set by those who copy packs.
+	placement placement
 	// generation is the latest that the cell has had.
 	generation uint64
 
@@ -54,7 +56,7 @@ type inventory struct {
 	// copying says that the sources may be written to. secured then has a func() error for each proposed pack.
 	copying bool
 	secured sync.Map
-	// uncopied counts the proposed packs that are on one source, and that no other takes.
+	// uncopied counts the proposed packs that have no quorum of copies, and that no other source takes.
 	uncopied atomic.Int64
 }
 

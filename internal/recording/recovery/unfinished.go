@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,9 +88,9 @@ type unfinished struct {
 	*inventory
 	holders map[feed.PackID][]source
 	offers  map[room.ID][]offer
-	// stores is how many the cell has. Those that are no source are away.
-	stores int
-	sound  sync.Map // a func() error for each pack that has been checked
+	sound   sync.Map // a func() error for each pack that has been checked
+	// directories are those of the packs that belong to commit logs.
+	directories []pack.Entry
 }
 
 // An offer is a proposal, with the terms of its commit.
@@ -107,7 +106,7 @@ func finishCommits(ctx context.Context, kv ledger.KV, sources []source) error {
 		return err
 	}
 	u := &unfinished{inventory: newInventory(sources), holders: map[feed.PackID][]source{}, offers: map[room.ID][]offer{}}
-	if u.stores, err = countStores(ctx, kv, sources); err != nil {
+	if u.placement, err = placeListed(ctx, kv, sources); err != nil {
 		return err
 	}
 	if err := u.list(ctx, writers); err != nil {
@@ -121,16 +120,7 @@ func finishCommits(ctx context.Context, kv ledger.KV, sources []source) error {
 			return err
 		}
 	}
-	return nil
-}
-
-// countStores returns how many places may hold a pack. A bucket is one, whatever stores look after it.
-func countStores(ctx context.Context, kv ledger.KV, sources []source) (int, error) {
-	if slices.ContainsFunc(sources, func(s source) bool { _, ok := s.(s3Source); return ok }) {
-		return 1, nil
-	}
-	listed, err := ledger.Nodes(ctx, kv, ledger.Store)
-	return max(len(listed), len(sources)), err
+	return u.raiseLogs(ctx, kv)
 }
 
 // list finds the packs.
@@ -164,8 +154,12 @@ func (u *unfinished) readOffers(ctx context.Context, id feed.PackID) error {
 		switch e.Kind {
 		case pack.Part:
 			ends[e.Room] = e.Ref.Size == 0
+		case pack.Bundle: // A feed that has tracks left at its end ends with their addendum, and not with an empty part.
+			ends[e.Room] = e.Part == pack.Late
 		case pack.Fence:
 			u.offers[e.Room] = append(u.offers[e.Room], offer{entries[i-1], int64(e.Part), ends[e.Room]})
+		case pack.Directory:
+			u.directories = append(u.directories, e)
 		}
 	}
 	return err
@@ -206,7 +200,7 @@ func (u *unfinished) finish(ctx context.Context, kv ledger.KV, ids []room.ID) er
 func (u *unfinished) latest(ctx context.Context, id room.ID, head ledger.Head, revocationRev int64) (feed.Head, []feed.PackID, error) {
 	var proposals []proposal
 	for _, o := range u.offers[id] {
-		closed := head.Rev == 0 || head.Ended || head.Damaged
+		closed := head.Rev == 0 || head.Ended || head.Damaged || head.Tenure != ledger.Tenure{}
 		addsNothing := o.Part < head.Next || o.Part == head.Next && !o.ends
 		if closed || o.seatsRev < revocationRev || addsNothing {
 			continue
@@ -252,7 +246,7 @@ func (u *unfinished) extension(ctx context.Context, head *ledger.Head, p proposa
 	return packs, nil
 }
 
-// secure verifies a pack, and gives it a second copy if its write was cut short. If no store takes one, the ledger must wait.
+// secure verifies a pack, and gives it a quorum of copies if its write was cut short. If no store takes one, the ledger must wait.
 // The pack may have been announced, with its second copy on a disk that has come back old,
 // and no superblock is recent enough to rule that out.
 func (u *unfinished) secure(ctx context.Context, id feed.PackID) error {
@@ -260,18 +254,13 @@ func (u *unfinished) secure(ctx context.Context, id feed.PackID) error {
 	if len(holders) == 0 {
 		return fmt.Errorf("%w: %w", errUnreadable, fs.ErrNotExist)
 	}
-	data, err := firstSound(holders, func(s source) ([]byte, error) {
-		data, err := s.Tail(ctx, id, pack.MaxSize)
-		return data, cmp.Or(err, pack.Verify(id, data))
-	})
-	copies, needed := len(holders), min(bucket.Quorum, u.stores)
-	for i := 0; err == nil && copies < needed && i < len(u.sources); i++ {
-		if s := u.sources[i]; !slices.Contains(holders, s) && s.Write(ctx, pack.Pack{ID: id, Chunks: [][]byte{data}}) == nil {
-			copies++
-		}
+	data, err := readWhole(ctx, id, holders)
+	if err != nil {
+		return err
 	}
-	if err == nil && copies < needed {
+	refused := func(source) (bool, error) { return false, nil }
+	if durable, _ := u.placement.spread(ctx, pack.Pack{ID: id, Chunks: [][]byte{data}}, u.placement.storesOf(holders), refused); !durable {
 		return ledger.ErrUncopied
 	}
-	return err
+	return nil
 }

@@ -32,7 +32,8 @@ const (
 	never = clock.Time(math.MaxInt64)
 )
 
-// frames yields the packets of each of a file's frames, once, in an order that decodes. A frame may lack some.
+// frames yields the packets of each of a file's frames, in an order that decodes. A frame may lack some.
+// It comes twice if its copies are further apart than the lookahead.
 func (r *Recording) frames(ctx context.Context, stops []stop, codecs []media.Codec) iter.Seq2[[]Packet, error] {
 	return func(yield func([]Packet, error) bool) {
 		var m merger
@@ -46,7 +47,7 @@ func (r *Recording) frames(ctx context.Context, stops []stop, codecs []media.Cod
 				if r.Quarantine { // A connection's streams share their numbering.
 					p.Stream = trunk.QuarantineStream(uint64(p.Stream))
 				}
-				if slices.Contains(codecs, p.Codec) && (!p.borrowed || p.Codec.Kind() == media.Video) {
+				if slices.Contains(codecs, p.Codec) {
 					m.add(p)
 				}
 			}
@@ -149,7 +150,7 @@ func (m *merger) add(p Packet) {
 	q := m.queues[i]
 	at, found := slices.BinarySearchFunc(q.packets, p.Seq, func(p Packet, seq int64) int { return cmp.Compare(p.Seq, seq) })
 	if found {
-		q.packets[at].Marker, q.packets[at].borrowed = q.packets[at].Marker || p.Marker, q.packets[at].borrowed && p.borrowed
+		q.packets[at].Marker, q.packets[at].borrowed = q.packets[at].Marker || p.Marker, q.packets[at].borrowed || p.borrowed
 		return
 	}
 	q.packets, m.bytes = slices.Insert(q.packets, at, p), m.bytes+len(p.Payload)

@@ -104,3 +104,34 @@ func TestAFrameThatIsPartlyUnverifiedIsWholeInTheQuarantine(t *testing.T) {
 		}
 	}
 }
+
+// A mixer may quarantine a packet, and then get a copy with the proof that it was on air.
+func TestTheQuarantineLeavesOutAFrameThatItsTrackHasWhole(t *testing.T) {
+	const parts, onAir = 100, trunk.Stream(5<<44 | 7)
+	for provedUpTo, want := range map[time.Duration][media.Kinds]int{11 * time.Second: {50, 15}, 12 * time.Second: {}} {
+		s, builders := newShow(t), make([]track.Builder, parts)
+		for _, p := range speak(onAir, 10*time.Second, 2*time.Second) {
+			if p.Capture.Sub(opening) < provedUpTo {
+				builders[40].Add(7, onAir, &p.Packet)
+			}
+			p.Capture = p.Capture.Add(3 * time.Second) // Its relay knew less.
+			builders[30].Quarantine(7, onAir, &p.Packet)
+		}
+		for i := range parts {
+			s.addPart(builders[i].Finish())
+		}
+		r := s.recording()
+		r.Quarantine = true
+		var file bytes.Buffer
+		if files, err := r.Files(t.Context()); err != nil || len(files) != 1 || r.Write(t.Context(), &file, files[0]) != nil {
+			t.Fatalf("the files are %+v, %v", files, err)
+		}
+		var got [media.Kinds]int
+		for _, f := range parse(t, file.Bytes()) {
+			got[f.Codec.Kind()]++
+		}
+		if got != want {
+			t.Errorf("the quarantine has %v frames of audio and video, of which the track lacks %v", got, want)
+		}
+	}
+}

@@ -7,7 +7,6 @@ import (
 	"sort"
 	"time"
 
-	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -20,6 +19,7 @@ type stop struct {
 	setBack  time.Duration // see Recording.setBack; from and to include it
 	// borrowed says that the chunk is of the speaker's track, and the file of their quarantine. Each packet has its own verdict,
 	// so a frame of video may lie partly in each. The quarantine's file has such a frame whole, and takes nothing else from the track.
+	// It also leaves out a frame that is all in the track, which a second copy has proved to be on air.
 	borrowed bool
 }
 
@@ -29,8 +29,7 @@ const borrowedParts = feed.Part(2 * room.LongestStall / feed.SegmentDuration * f
 // stops returns the chunks of a file, in the order in which they begin. However late one was saved, it is then read in its turn.
 func (r *Recording) stops(ctx context.Context, f File) ([]stop, error) {
 	var stops []stop
-	_, hasVideo := f.Codec(media.Video)
-	borrows := r.Quarantine && hasVideo
+	borrows := r.Quarantine
 	first, end := f.firstPart, f.endPart
 	if borrows && len(r.Addenda) > 0 { // Those may be of any time.
 		first, end = 0, r.Head.Next
@@ -63,12 +62,12 @@ func (r *Recording) stops(ctx context.Context, f File) ([]stop, error) {
 	return withoutNeedless(stops), err
 }
 
-// appendStops adds those of some pieces that have packets for the file. It borrows only video.
+// appendStops adds those of some pieces that have packets for the file.
 func (f File) appendStops(stops []stop, pieces []piece, setBack time.Duration, borrowed bool) []stop {
 	for _, piece := range pieces {
 		s := stop{ref: piece.Ref, from: never, setBack: setBack, borrowed: borrowed}
 		for _, span := range piece.Spans {
-			if span = span.later(setBack); f.takes(span) && (!borrowed || span.Codec.Kind() == media.Video) {
+			if span = span.later(setBack); f.takes(span) {
 				s.from, s.to = min(s.from, span.From), max(s.to, span.To)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
@@ -45,13 +46,15 @@ func (r *Recording) Write(ctx context.Context, w io.Writer, f File) error {
 		l.out.add(blank(video.key), filler)
 	}
 	zero, latest := f.first, f.first // of a skip's file
+	var seen written
 	for packets, err := range r.frames(ctx, stops, f.Codecs) {
 		if err != nil {
 			return err
 		}
 		first := &packets[0]
 		at, in := r.locate(first.Capture)
-		if in == f.skip && f.Skipped() {
+		wanted := in == f.skip && !seen.has(packets)
+		if wanted && f.Skipped() {
 			zero, latest = zero.Add(max(0, first.Capture.Sub(latest)-longestPause)), max(latest, first.Capture)
 			at = max(0, first.Capture.Sub(zero))
 		}
@@ -59,11 +62,13 @@ func (r *Recording) Write(ctx context.Context, w io.Writer, f File) error {
 		case l.out.err != nil:
 			return l.out.err
 		case len(frame.Data) == 0:
-		case in != f.skip:
-			l.pass(frame)
+		case !wanted:
+			l.pass(frame, first)
 		case frame.Codec.Kind() == media.Audio:
+			seen.add(packets)
 			l.play(frame)
 		default:
+			seen.add(packets)
 			l.show(frame, first)
 		}
 	}
@@ -108,12 +113,20 @@ type timeline struct {
 	shown   Packet // opens the video frame that lies furthest on, at shownAt
 	shownAt time.Duration
 
-	preroll      []Frame // another file's pictures, on which the next of this one may depend
+	decoded      Packet  // opens the last video frame in the file
+	preroll      []spare // the pictures on which the next one may depend
 	prerollBytes int
 }
 
-// pass takes a frame that belongs in another file. Past maxQueued, the next picture shows damage until a keyframe.
-func (l *timeline) pass(f Frame) {
+// A spare is a picture that the file does not show, since it belongs in another file or has been shown already.
+type spare struct {
+	Frame
+	flow Flow
+	seq  int64 // of its first packet
+}
+
+// pass takes a frame that is not to be played. Past maxQueued, the next picture shows damage until a keyframe.
+func (l *timeline) pass(f Frame, first *Packet) {
 	if f.Codec.Kind() != media.Video {
 		return
 	}
@@ -121,7 +134,7 @@ func (l *timeline) pass(f Frame) {
 		l.preroll, l.prerollBytes = nil, 0
 	}
 	if l.prerollBytes += len(f.Data); l.prerollBytes <= maxQueued {
-		l.preroll = append(l.preroll, f)
+		l.preroll = append(l.preroll, spare{f, first.Flow, first.Seq})
 	}
 }
 
@@ -181,15 +194,20 @@ func (l *timeline) show(f Frame, first *Packet) {
 	} else {
 		f.At = max(f.At, l.shownAt+time.Millisecond)
 	}
-	for i, before := range l.preroll {
-		if !f.Key {
-			before.At = min(f.At, max(l.shownAt, f.At-time.Duration(len(l.preroll)-i)*time.Millisecond))
-			l.out.add(before, preroll)
-		}
+	needed := slices.DeleteFunc(l.preroll, func(s spare) bool { return f.Key || !l.lacks(s, first) })
+	for i, before := range needed {
+		before.At = min(f.At, max(l.shownAt, f.At-time.Duration(len(needed)-i)*time.Millisecond))
+		l.out.add(before.Frame, preroll)
 	}
-	l.preroll, l.prerollBytes = nil, 0
+	l.decoded, l.preroll, l.prerollBytes = *first, nil, 0
 	if f.At > l.shownAt {
 		l.shown, l.shownAt = *first, f.At
 	}
 	l.out.add(f, spoken)
+}
+
+// lacks reports whether a decoder must be given a spare picture ahead of the frame that a packet opens.
+func (l *timeline) lacks(s spare, next *Packet) bool {
+	onItsWay := l.decoded.Flow == next.Flow && l.decoded.Seq < next.Seq
+	return s.flow == next.Flow && s.seq < next.Seq && (!onItsWay || s.seq > l.decoded.Seq)
 }

@@ -14,8 +14,8 @@ import (
 	"kiteline.dev/kiteline/internal/sys/space"
 )
 
-// Late media is saved only if something shows that it was on air. The ledger's record of that may be lost
-// before a store has it, so the relay keeps what it has last read there, and hands it in with the media.
+// A store node saves late media only if the room's air log shows that it was on air. The ledger may be lost before the media is handed in.
+// So the relay keeps the air log that it last read from the ledger, and hands that in with the media.
 
 // AirFile is the file, beside the store's folder, that has a checksum and then each room's air log in JSON.
 const AirFile = "air-logs"
@@ -52,7 +52,7 @@ func (s *Store) setAttested(r *roomLog, air room.AirLog) {
 
 func (s *Store) airPath() string { return filepath.Join(filepath.Dir(s.dir), AirFile) }
 
-// saveAirLogs brings the file up to date. One that is out of date is still true, and only ends sooner.
+// saveAirLogs brings the file up to date. A file that is out of date is still true, and only covers less time.
 func (s *Store) saveAirLogs() {
 	s.mu.Lock()
 	if !s.attestedAnew {

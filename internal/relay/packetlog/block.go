@@ -3,8 +3,6 @@ package packetlog
 import (
 	"iter"
 	"slices"
-	"sync"
-	"time"
 
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -14,26 +12,31 @@ import (
 // blockSize closes a block early, and is about the most that is read for one replay at a time.
 const blockSize = 1 << 20
 
-// A block is some runs of one source in one room, as trunk messages end to end. The store's lock guards it.
+// A block is the unit in which the store keeps packets: some runs of one source in one room. The store's lock guards it.
 type block struct {
 	summary
 	room   *roomLog
 	serial uint64
-	// born is when the first of its unsaved packets came into this process's histories, or 0 if they never did.
+	// born is when the first of the block's unsaved packets came into this process's histories, or 0 if they were never in one.
 	born clock.Time
-	// fetchedFrom is the source that the room's other relay was when this process fetched the block from it, or 0.
+	// fetchedFrom is the source of the relay from which this process fetched the block, or 0.
 	fetchedFrom uint64
 	// original says that this process got the packets from their speakers, so the block is no copy.
 	original bool
+	// context is the capture time from which the source's packets are needed to decode the block, or 0 if that is not known.
+	context clock.Time
+	// tailed is a time on the loop's clock since which all the block's packets have been written to the tail, or 0 if some have not been.
+	tailed clock.Time
 
-	data      []byte // nil unless it is in memory; never written to
-	audioOnly bool   // data has lost its video
+	blockData      // if it is in memory
+	audioOnly bool // the block's video has been dropped
 
 	segment *segment // nil until it is on disk
 	extent
 
 	handedIn, released bool
-	// skipped says that a replay has gone on without it, when its source's offset was skippedAt. No later offset speaks for it.
+	// skipped says that a replay has gone on without the block, when its source's offset was skippedAt. So a later offset does
+	// not prove the block to be saved.
 	skipped   bool
 	skippedAt clock.Time
 }
@@ -41,43 +44,45 @@ type block struct {
 // A summary is what is known of a block without reading it.
 type summary struct {
 	Source      uint64
-	First, Last clock.Time // bound its packets' capture times, and First their arrival too; see quarantined for Last
-	Arrived     clock.Time // the latest of its runs'
+	First, Last clock.Time // bound the packets' capture times; First also bounds their arrivals
+	Arrived     clock.Time // the latest Arrived of the block's runs
 }
 
-// quarantined reports whether the block has only packets of quarantined streams. Such a block has no Last, since no part
-// needs it as media or as context, and so it keeps no feed from skipping its time. It is owed like any other.
+// quarantined reports whether the block has only packets of quarantined streams. No part needs those, as media or as context, so the
+// block's Last is 0 and a feed may skip its time. The block is owed like any other.
 func (s *summary) quarantined() bool { return s.Last == 0 }
 
-// A draft is a block that is being made.
+// cover widens the summary to some packets of a stream, which were captured between two times.
+func (s *summary) cover(stream trunk.Stream, first, last, arrived clock.Time) {
+	if s.First, s.Arrived = min(s.First, first, arrived), max(s.Arrived, arrived); !stream.Quarantined() {
+		s.Last = max(s.Last, last)
+	}
+}
+
+// A draft is a block that is being made. Its fields are the block's.
 type draft struct {
 	summary
-	born        clock.Time
-	fetchedFrom uint64
-	original    bool
-	data        []byte
+	blockData
+	born, context, tailed clock.Time
+	fetchedFrom           uint64
+	original              bool
 }
 
-// drafts keeps the memory in which blocks are made, so that each is allocated once, at its size.
-var drafts = sync.Pool{New: func() any { return new(draft) }}
-
-// add appends a run, and moves its capture times on by lead.
-func (d *draft) add(run trunk.Run, lead time.Duration) {
+// add appends a copy of a run whose capture times are on the room clock.
+func (d *draft) add(run trunk.Run) {
 	if len(d.data) == 0 {
-		d.summary, d.born = summary{Source: run.Source, First: never}, never
+		d.summary = summary{Source: run.Source, First: never}
+	}
+	if need := len(d.data) + maxEntryHeader + len(run.Records); need > cap(d.data) {
+		d.data = slices.Grow(d.data, need) // append would get there in many small steps
 	}
 	d.data = appendRun(d.data, run)
-	run.Records = d.data[len(d.data)-len(run.Records):]
-	trunk.Shift(run.Records, lead)
-	d.First, d.Arrived = min(d.First, run.Arrived), max(d.Arrived, run.Arrived)
 	for p := range run.Packets() {
-		if d.First = min(d.First, p.Capture); !run.Stream.Quarantined() {
-			d.Last = max(d.Last, p.Capture)
-		}
+		d.cover(run.Stream, p.Capture, p.Capture, run.Arrived)
 	}
 }
 
-func (d *draft) full() bool { return len(d.data) >= blockSize }
+func (d *draft) full() bool { return d.size() >= blockSize }
 
 // appendRun leaves out the flags that only concern one subscription.
 func appendRun(data []byte, r trunk.Run) []byte {
@@ -98,8 +103,8 @@ func runsOf(data []byte) iter.Seq[trunk.Run] {
 	}
 }
 
-// runs yields those of the block's data. They keep their slack only if this process has dated them, since nothing
-// says how far ahead another's clock was.
+// runs yields the runs in a block's data. It clears the slack of runs that another process dated, because nothing says how far
+// ahead that process's clock was.
 func (b *block) runs(data []byte) iter.Seq[trunk.Run] {
 	return func(yield func(trunk.Run) bool) {
 		for run := range runsOf(data) {
@@ -113,7 +118,7 @@ func (b *block) runs(data []byte) iter.Seq[trunk.Run] {
 	}
 }
 
-// savedUpTo returns the arrival up to which some offsets show the block's packets to be saved.
+// savedUpTo returns the arrival time up to which the offsets prove the block's packets to be saved.
 func (b *block) savedUpTo(offsets feed.Offsets) clock.Time {
 	switch {
 	case b.mayMendLoss(offsets):
@@ -131,11 +136,16 @@ func (b *block) mayMendLoss(offsets feed.Offsets) bool {
 }
 
 // withoutVideo returns the data of a block with only its audio.
-func withoutVideo(data []byte) (audio []byte) {
+func withoutVideo(data []byte) []byte {
+	return filterRuns(data, func(_ trunk.Run, p *trunk.Packet) bool { return !p.Video })
+}
+
+// filterRuns returns the data of a block with only some of its packets.
+func filterRuns(data []byte, keep func(trunk.Run, *trunk.Packet) bool) (kept []byte) {
 	for run := range runsOf(data) {
-		if run = run.Filter(func(p *trunk.Packet) bool { return !p.Video }); run.Records != nil {
-			audio = appendRun(audio, run)
+		if some := run.Filter(func(p *trunk.Packet) bool { return keep(run, p) }); some.Records != nil {
+			kept = appendRun(kept, some)
 		}
 	}
-	return slices.Clone(audio) // It then takes no more memory than it is charged.
+	return slices.Clone(kept) // It then takes no more memory than it is charged.
 }

@@ -7,8 +7,9 @@ import (
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
-// A source's offset makes every relay let go of that source's packets. So a copy may move the offset only where it is complete,
-// and a source that has dropped some of its own packets says so with its watermark: see [feed.LossOf].
+// Once a source's offset has passed a packet, every relay releases that packet. So a relay's copy of a source may advance the
+// offset only over times for which the copy is complete. And a source that has dropped some of its own packets reports that along
+// with its watermark: see [feed.LossOf].
 
 // lose notes that a block has lost so many bytes, if any. The caller holds the store's lock.
 func (s *Store) lose(b *block, bytes int) {
@@ -28,8 +29,8 @@ func (s *Store) LostUpTo() clock.Time {
 	return s.lost
 }
 
-// LostUpTo is the store's, if that may concern packets of the relay's own source that the log has had and that
-// are not saved. Otherwise it is 0. The room clock is ahead of the loop's by lead.
+// LostUpTo returns [Store.LostUpTo] if the loss may include unsaved packets that this log had from the relay's own source, and otherwise 0.
+// The room clock is ahead of the loop's clock by lead.
 func (l *Log) LostUpTo(own uint64, lead time.Duration) clock.Time {
 	if lost := l.store.LostUpTo(); lost > max(l.began.Add(lead), l.offsets.Of(own)) {
 		return lost
@@ -37,7 +38,7 @@ func (l *Log) LostUpTo(own uint64, lead time.Duration) clock.Time {
 	return 0
 }
 
-// Watermark returns up to when an earlier run of this relay had stored what it received as a source, or 0.
+// Watermark returns the arrival time up to which an earlier process of this relay had stored all packets of its own source, or 0.
 func (s *Store) Watermark(id room.ID, source uint64) (upTo clock.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

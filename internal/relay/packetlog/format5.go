@@ -55,7 +55,7 @@ func (s *Store) convertFile(id room.ID, path string) error {
 	for _, d := range log.fetched {
 		b := &block{summary: d.summary}
 		s.list(id, b)
-		writes = append(writes, write{block: b, id: id, bytes: d.data})
+		writes = append(writes, write{block: b, id: id, runs: d.blockData})
 	}
 	if err = errors.Join(s.write(writes), s.sync()); err != nil {
 		for _, w := range writes {

@@ -12,9 +12,10 @@ import (
 	"kiteline.dev/kiteline/internal/sys/space"
 )
 
-// The store needs its disk only in an outage, which is too late to learn that it takes nothing. So the disk is tried now and then.
+// The store needs its disk only in an outage, which is too late to learn that the disk does not work. So a
+// DiskWatch probes the disk regularly.
 
-// It is tried every probeEvery, and hangs if that takes probeTimeout.
+// The disk is probed every probeEvery, and counts as hanging if a probe takes probeTimeout.
 const probeEvery, probeTimeout = 5 * time.Second, 20 * time.Second
 
 // A DiskWatch follows whether a store's disk would take speech.

@@ -10,15 +10,11 @@ import (
 )
 
 const (
-	// pageSize holds half a second of the standard profile.
-	pageSize = 16 << 10
 	// maxPages bounds a history at 8 MiB, which is the longest replay at the most that a
 	// speaker may send. Beyond that, the oldest page is dropped early, once it is saved or stored.
 	maxPages = 512
 	// maxOwedPages is the bound in any case. It is more than a link can deliver at once after the longest stall.
 	maxOwedPages = 5 * maxPages
-	// maxSparePages is how many free pages a loop keeps for reuse.
-	maxSparePages = 512
 )
 
 // A Position is a place in a history. Positions only grow, and 0 is before all.
@@ -36,19 +32,24 @@ type History struct {
 	// These repeat what the last page says, so that a history in which nothing is new costs no more trips to memory.
 	end     Position
 	written clock.Time
+	// unmarked bounds the capture times of the records since the last checkpoint.
+	unmarked captures
 
 	Origin
-	// Unwanted says that it is a simulcast layer which no mixer takes. The log does not wait for those to be saved.
+	// Unwanted says that the history is of a simulcast layer which no mixer takes. The log does not wait for such a layer to be saved.
 	Unwanted bool
 
-	video       bool         // it has had some
-	overdue     bool         // its source is
-	closed      bool         // only the log still has it
-	keyframes   []clock.Time // the upper bounds on their capture times, but for those that closely follow another
+	video       bool         // the history has had video
+	overdue     bool         // the history's source is overdue
+	closed      bool         // the stream has ended, and only the log still has the history
+	keyframes   []clock.Time // upper bounds on the keyframes' capture times, at least RepairTime apart
 	saved       checkpoint   // the last that the source's offset has passed
 	checkpoints []checkpoint // the later ones
 	marked      Position     // the end of the last checkpoint
-	stored      Position     // how far the records have been copied to the store
+	stored      Position     // the store has been given the records before this
+	spareBefore clock.Time   // the store may have let go of the saved video that was captured before this
+	untailed    Position     // the tail may lack the records before this, or have them under another source
+	id          uint64       // no other history of the process has it
 }
 
 // An Origin says whose packets a history has.
@@ -57,33 +58,32 @@ type Origin struct {
 	Speaker room.Speaker
 	Stream  trunk.Stream
 	Local   bool // they come to this relay straight from the speaker
-	OffAir  bool // they are only for listeners, so the log has no part in them
+	OffAir  bool // the packets are only for listeners, and are never logged
 }
 
 type page struct {
 	records []byte
+	begun   clock.Time  // when its first record arrived
 	written clock.Time  // when its last record arrived
 	newest  clock.Time  // no capture time in it is later
-	slack   trunk.Slack // holds for each of its records
+	slack   trunk.Slack // how much older than its capture time any of its records may be
+	shared  *sharedPage // nil unless the store has had some of them
 }
 
-// A checkpoint places the records before end in their source's log.
+// A checkpoint ties a position in a history to a watermark of its source, so that an offset can tell which records are saved.
 type checkpoint struct {
-	end     Position
-	arrived clock.Time // a watermark of the source that covers them
-	made    clock.Time
+	end      Position
+	arrived  clock.Time // a watermark that covers the records before end
+	made     clock.Time // no record since the previous checkpoint arrived before this
+	captures            // of the records since the previous checkpoint
 }
 
-// A Pool has free pages, for the histories of one loop.
-type Pool [][]byte
+// captures bound the capture times of some records.
+type captures struct{ first, last clock.Time }
 
-func (p *Pool) take() (b []byte) {
-	if len(*p) == 0 {
-		return make([]byte, 0, pageSize)
-	}
-	b, *p = (*p)[len(*p)-1], (*p)[:len(*p)-1]
-	return b[:0]
-}
+var noCaptures = captures{first: never}
+
+func (c *captures) add(t clock.Time) { c.first, c.last = min(c.first, t), max(c.last, t) }
 
 func (h *History) position(page, offset int) Position {
 	return Position((h.dropped+int64(page)+1)*pageSize + int64(offset))
@@ -96,33 +96,66 @@ func (h *History) locate(at Position) (page, offset int) {
 
 // Append adds a packet, and returns where it is.
 func (h *History) Append(now clock.Time, p *trunk.Packet) Position {
-	if n := len(h.pages); n == 0 || len(h.pages[n-1].records)+trunk.RecordHeader+len(p.Payload) >= pageSize {
-		if n >= maxPages {
-			h.drop(min(n+1-maxPages, max(n+1-maxOwedPages, h.sparePages())))
-		}
-		h.pages = append(h.pages, page{records: h.pool.take(), slack: 1})
-	}
-	if now.Sub(h.written) > Overdue && h.saved.end >= h.end {
-		h.stored = 0 // The store has skipped or dropped the saved video in the silence, and what follows may need it to decode.
-	}
-	last := &h.pages[len(h.pages)-1]
+	last := h.pageFor(now, trunk.RecordHeader+len(p.Payload))
 	at := h.position(len(h.pages)-1, len(last.records))
 	last.records = p.Append(last.records)
-	if p.Slack == 0 || last.slack != 0 && (!p.Unbounded || p.Straggler) && p.Slack > last.slack {
-		last.slack = p.Slack
-	}
-	if h.tail != nil && !h.Unwanted {
+	if h.note(now, last, p); h.tail != nil && !h.Unwanted {
 		h.tail.add(now, h, p.Video, last.records[at%pageSize:])
-	}
-	last.written, last.newest, h.video = max(last.written, now), max(last.newest, p.Capture), h.video || p.Video
-	h.end, h.written = h.position(len(h.pages)-1, len(last.records)), last.written
-	if p.Key && (len(h.keyframes) == 0 || p.Latest().Sub(h.keyframes[len(h.keyframes)-1]) > RepairTime) {
-		h.keyframes = append(h.keyframes, p.Latest())
+	} else {
+		h.untailed = h.end
 	}
 	return at
 }
 
-// sparePages returns how many of the first pages have nothing that is only here.
+// appendCopies adds some records to a history that has no tail. It copies all that fit a page at once, since a processor
+// then need not read the page's old contents from memory.
+func (h *History) appendCopies(now clock.Time, records []byte) {
+	var p trunk.Packet
+	for size := p.Read(records); size > 0; {
+		last, taken := h.pageFor(now, size), 0
+		for ; size > 0 && (taken == 0 || len(last.records)+taken+size < pageSize); size = p.Read(records[taken:]) {
+			h.note(now, last, &p)
+			taken += size
+		}
+		last.records, records = append(last.records, records[:taken]...), records[taken:]
+		h.end = h.position(len(h.pages)-1, len(last.records))
+	}
+	h.untailed = h.end
+}
+
+// pageFor returns the last page, which it adds if there is no room for a record of some size.
+func (h *History) pageFor(now clock.Time, size int) *page {
+	if n := len(h.pages); n == 0 || len(h.pages[n-1].records)+size >= pageSize {
+		if n >= maxPages {
+			h.drop(min(n+1-maxPages, max(n+1-maxOwedPages, h.sparePages())))
+		}
+		h.pages = append(h.pages, page{records: h.pool.take(), begun: now, slack: 1})
+	}
+	if h.isQuiet(now) {
+		h.stored = 0 // The store has skipped or dropped the saved video in the silence, and what follows may need it to decode.
+	}
+	return &h.pages[len(h.pages)-1]
+}
+
+// note brings the summaries up to date with a packet of the last page.
+func (h *History) note(now clock.Time, last *page, p *trunk.Packet) {
+	if p.Slack == 0 || last.slack != 0 && (!p.Unbounded || p.Straggler) && p.Slack > last.slack {
+		last.slack = p.Slack
+	}
+	last.written, last.newest, h.video = max(last.written, now), max(last.newest, p.Capture), h.video || p.Video
+	h.end, h.written = h.position(len(h.pages)-1, len(last.records)), last.written
+	h.unmarked.add(p.Capture)
+	if p.Key && (len(h.keyframes) == 0 || p.Latest().Sub(h.keyframes[len(h.keyframes)-1]) > RepairTime) {
+		h.keyframes = append(h.keyframes, p.Latest())
+	}
+}
+
+// isQuiet reports whether all of the history is saved, and nothing has come for a while.
+func (h *History) isQuiet(now clock.Time) bool {
+	return now.Sub(h.written) > Overdue && h.saved.end >= h.end
+}
+
+// sparePages returns how many of the first pages may be dropped, because their records are saved, stored or not needed.
 func (h *History) sparePages() int {
 	if h.OffAir || h.Unwanted {
 		return len(h.pages)
@@ -131,15 +164,25 @@ func (h *History) sparePages() int {
 	return pages
 }
 
-// Checkpoint notes that a watermark of the history's source covers all of its records. The log marks those of the relay's own source.
+// Checkpoint notes that the watermark arrived covers all of the history's records. For the relay's own source, [Log.Tick] calls it.
 func (h *History) Checkpoint(now, arrived clock.Time) {
 	if !h.Empty() && h.end > h.marked {
-		h.checkpoints, h.marked = append(h.checkpoints, checkpoint{h.end, arrived, now}), h.end
+		h.checkpoints = append(h.checkpoints, checkpoint{h.end, arrived, now, h.unmarked})
+		h.marked, h.unmarked = h.end, noCaptures
 	}
 }
 
-// Arrived returns the least watermark that covers all the records of a history of the relay's own source, if the last watermark
-// was ticked. It is no earlier than their arrival, and later than any watermark that was given without them.
+// unstored returns the checkpoints of the unsaved records that the store has not had.
+func (h *History) unstored() []checkpoint {
+	i := len(h.checkpoints)
+	for i > 0 && h.checkpoints[i-1].end > h.stored {
+		i--
+	}
+	return h.checkpoints[i:]
+}
+
+// Arrived returns the least watermark that covers all the records of a history of the relay's own source. ticked is the last watermark that
+// the loop has given. The result is no earlier than the records' arrival, and later than any watermark that was sent without them.
 func (h *History) Arrived(ticked clock.Time, lead time.Duration) clock.Time {
 	if h.Empty() {
 		return 0
@@ -147,7 +190,7 @@ func (h *History) Arrived(ticked clock.Time, lead time.Duration) clock.Time {
 	return max(ticked+1, h.written.Add(lead))
 }
 
-// pass takes the source's committed offset.
+// pass marks as saved the records that the source's committed offset has passed.
 func (h *History) pass(offset clock.Time) {
 	n := 0
 	for ; n < len(h.checkpoints) && h.checkpoints[n].arrived <= offset; n++ {
@@ -156,10 +199,11 @@ func (h *History) pass(offset clock.Time) {
 	h.checkpoints = slices.Delete(h.checkpoints, 0, n)
 }
 
-// SetSource is for a stream that outlasts its source, as an encoder's may. What is not saved passes to the new one.
+// SetSource moves a history to another source. An encoder's stream may outlast its source, and its unsaved
+// records then belong to the new one.
 func (h *History) SetSource(source uint64) {
 	if source != h.Source {
-		h.Source, h.stored = source, 0
+		h.Source, h.stored, h.untailed = source, 0, h.end
 	}
 }
 
@@ -169,8 +213,8 @@ func (h *History) Read(at Position, p *trunk.Packet) bool {
 	return i >= 0 && p.Read(h.pages[i].records[offset:]) > 0
 }
 
-// After returns the next records from a position on, or from the oldest held if that is later, the position
-// after them, and whether they are saved. It returns none at the end.
+// After returns the next records from a position on, the position after those records, and whether they are saved. If the position has been
+// dropped, it begins with the oldest record that is held. It returns no records at the end of the history.
 func (h *History) After(at Position) (records []byte, next Position, saved bool) {
 	if at >= h.end {
 		return nil, at, false
@@ -184,10 +228,18 @@ func (h *History) After(at Position) (records []byte, next Position, saved bool)
 	return records, next, false
 }
 
-// SlackBefore returns the slack of the records that After has returned with a position.
+// SlackBefore returns the slack of the records that After has returned along with next.
 func (h *History) SlackBefore(next Position) trunk.Slack {
 	i, _ := h.locate(next)
 	return h.pages[i].slack
+}
+
+// IsLater reports whether the records that After has returned along with next all arrived after t, and begin with one that
+// was captured after t. The capture time alone is not enough, because lip sync gives an encoder's quicker track capture
+// times that are later than its arrivals.
+func (h *History) IsLater(records []byte, next Position, t clock.Time) bool {
+	i, _ := h.locate(next)
+	return h.pages[i].begun > t && FirstCapture(records) > t
 }
 
 // between returns the first records that are held between two positions, and the position after them.
@@ -247,8 +299,8 @@ func (h *History) ReplayFrom(t clock.Time) Position {
 	return min(h.saved.end, h.Seek(h.contextOf(h.OldestUnsaved(t))))
 }
 
-// contextOf returns the time from which packets are needed for all that was captured since t to decode,
-// or 0 for all that there are. A keyframe's packets may overtake each other, and differ in capture time.
+// contextOf returns the capture time from which packets are needed to decode all that was captured since t, or 0 if all packets are needed.
+// It allows RepairTime before the keyframe, whose packets may overtake each other and differ in capture time.
 func (h *History) contextOf(t clock.Time) clock.Time {
 	if !h.video {
 		return t
@@ -261,6 +313,14 @@ func (h *History) contextOf(t clock.Time) clock.Time {
 	return 0
 }
 
+// decodableFrom is contextOf, but knows that nothing precedes a stream's first record.
+func (h *History) decodableFrom(t clock.Time) clock.Time {
+	if from := h.contextOf(t); from != 0 || h.dropped > 0 || !h.Local {
+		return from
+	}
+	return FirstCapture(h.pages[0].records).Add(-RepairTime)
+}
+
 // needed returns the position from which a log must keep the records, if no mixer needs what was captured before safe.
 func (h *History) needed(safe clock.Time) Position {
 	if h.saved.end >= h.end && h.seekPage(safe) == h.end {
@@ -269,28 +329,45 @@ func (h *History) needed(safe clock.Time) Position {
 	return h.ReplayFrom(safe)
 }
 
-// OldestUnsaved returns the earliest capture time of any video that is not saved, or t if that is earlier.
-// It need not be that of the first to arrive, as a repair comes late.
+// OldestUnsaved returns the earliest capture time of any unsaved video, or t if that is earlier. The first packet to arrive need not be the
+// earliest, since a retransmission comes late.
 func (h *History) OldestUnsaved(t clock.Time) clock.Time {
-	for records, at, _ := h.After(h.saved.end); records != nil; records, at, _ = h.After(at) {
-		for p := range (trunk.Run{Records: records}).Packets() {
-			if p.Video && len(p.Payload) > 0 {
-				t = min(t, p.Capture)
+	from := h.saved.end
+	search := func(to Position, first clock.Time) {
+		// Mostly the checkpoint shows that none of its records is earlier, and then none is read.
+		for at := from; first < t; {
+			var records []byte
+			if records, at = h.between(at, to); records == nil {
+				break
+			}
+			for p := range (trunk.Run{Records: records}).Packets() {
+				if p.Video && len(p.Payload) > 0 {
+					t = min(t, p.Capture)
+				}
 			}
 		}
+		from = to
 	}
+	for _, m := range h.checkpoints {
+		search(m.end, m.first)
+	}
+	search(h.end, h.unmarked.first)
 	return t
 }
 
-// trim drops the pages that no replay can need. A copy's next packets may need all since its last keyframe.
+// firstUnsaved returns the earliest capture time of any record that is not saved.
+func (h *History) firstUnsaved() clock.Time {
+	first := h.unmarked.first
+	for _, m := range h.checkpoints {
+		first = min(first, m.first)
+	}
+	return first
+}
+
+// trim drops the pages that no replay can need. It keeps the last keyframe and what follows, on which a copy's next packets may depend.
 func (h *History) trim(safe clock.Time) {
-	unneeded := func(t clock.Time) (pages int) {
-		pages, _ = h.locate(min(h.saved.end, h.seekPage(h.contextOf(t))))
-		return pages
-	}
-	if unneeded(safe) > 0 { // Mostly there is none, and then no record is read.
-		h.drop(unneeded(h.OldestUnsaved(safe)))
-	}
+	pages, _ := h.locate(min(h.saved.end, h.seekPage(h.contextOf(min(safe, h.firstUnsaved())))))
+	h.drop(pages)
 }
 
 // Written returns when the page that holds a position was last written to, or the end of time if it has been dropped.
@@ -307,6 +384,9 @@ func FirstCapture(records []byte) clock.Time {
 	p.Read(records)
 	return p.Capture
 }
+
+// End returns the position after the last record.
+func (h *History) End() Position { return h.end }
 
 // Empty reports whether the history holds no record.
 func (h *History) Empty() bool { return len(h.pages) == 0 }
@@ -346,8 +426,8 @@ func (h *History) drop(n int) {
 	if n <= 0 {
 		return
 	}
-	for _, page := range h.pages[:min(n, maxSparePages-len(*h.pool))] {
-		*h.pool = append(*h.pool, page.records)
+	for _, page := range h.pages[:n] {
+		h.pool.put(page)
 	}
 	gone := h.pages[n-1].newest
 	h.pages = slices.Delete(h.pages, 0, n)

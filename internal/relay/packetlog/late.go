@@ -10,7 +10,7 @@ import (
 	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
-// An Upload is packets that the feed has passed without saving them. No mixer will take those any more.
+// An Upload is packets to hand in: the feed has passed them without saving them, so no mixer will take them any more.
 type Upload struct {
 	Logs []addendum.Log
 
@@ -22,9 +22,9 @@ type share struct {
 	room     *roomLog
 	saved    map[*block]clock.Time // see block.savedUpTo
 	blocks   []*block
-	later    []*block // the first of those that are left for the next upload
+	later    []*block // the first of the blocks that are left for the next upload
 	attested room.AirLog
-	skipped  bool // no offset speaks for one of the blocks
+	skipped  bool // the offsets prove nothing about one of the blocks
 	cut      bool // the next upload goes on with the room
 }
 
@@ -63,15 +63,15 @@ func (s *Store) Late(rooms int) *Upload {
 // lookahead is how many bytes past an upload's end are read for its [addendum.Log.Later]. It holds 30 s of a camera at 3 Mbit/s.
 const lookahead = 3 * addendum.MaxBytes
 
-// lastPackets returns the last packet that each of some blocks has of each stream's audio and of each layer, without its payload.
-// The end of a stalled link's backlog dates its beginning, and the two may fall in different uploads.
+// lastPackets returns, from each of some blocks, the last packet of each audio track and each video layer, without its payload. A store
+// node dates the start of a stalled link's backlog by its end, and the two may fall in different uploads.
 func (s *Store) lastPackets(blocks []*block) (last []addendum.Run) {
 	type flow struct {
 		trunk.Source
 		video bool
 	}
 	for _, b := range blocks {
-		data, _ := s.load(b) // The packets before it are then dated as their relay dated them.
+		data, _ := s.load(b) // After an error, the upload's packets keep the relay's dates.
 		indexes := map[flow]int{}
 		for run := range b.runs(data) {
 			for p := range run.Packets() {
@@ -89,8 +89,8 @@ func (s *Store) lastPackets(blocks []*block) (last []addendum.Run) {
 	return last
 }
 
-// unsaveLastPictures has the last run of each layer count as unsaved, and reports whether any was saved.
-// They then bring the frames back to their keyframes, on which the next upload's may depend.
+// unsaveLastPictures marks the last run of each layer as unsaved, and reports whether any had been saved. The upload then includes the
+// frames back to those layers' keyframes, on which the next upload's frames may depend.
 func unsaveLastPictures(runs []trunk.Run) (changed bool) {
 	last := map[trunk.Source]*trunk.Run{}
 	for i, run := range runs {
@@ -114,7 +114,7 @@ func (s *Store) lateShares(rooms int) (shares []share) {
 	for _, r := range s.rooms {
 		sh := share{room: r, saved: map[*block]clock.Time{}, attested: r.attested}
 		for _, b := range r.late() {
-			if left -= max(len(b.data), int(b.Size)); left < -lookahead {
+			if left -= max(b.size(), int(b.Size)); left < -lookahead {
 				sh.cut = true
 				break
 			} else if left < 0 {
@@ -134,7 +134,8 @@ func (s *Store) lateShares(rooms int) (shares []share) {
 	return shares
 }
 
-// late returns, of each source that owes a block which no mixer needs, all from before the head's end that has not been handed in.
+// late returns the room's blocks to hand in. A source has some if the feed has passed one of its owed blocks. They are then all of the
+// source's blocks that arrived before the safe time, and have not been handed in.
 func (r *roomLog) late() (blocks []*block) {
 	var sources []uint64
 	for _, b := range r.blocks {
@@ -164,9 +165,21 @@ func (s *Store) HandedIn(u *Upload) {
 		}
 	}
 	for _, sh := range u.shares {
-		for _, b := range sh.blocks {
-			b.handedIn = true
-		}
+		sh.markHandedIn()
 		s.tidy(sh.room)
+	}
+}
+
+// markHandedIn marks the share's blocks, but for the saved ones that may hold the keyframe of video which has come too recently
+// for this upload. An upload leaves out the saved video that it does not need itself, so the next must read those blocks again.
+// One that is cut short leaves out no such video: see unsaveLastPictures.
+func (sh *share) markHandedIn() {
+	r := sh.room
+	for _, b := range sh.blocks {
+		b.handedIn = b.handedIn || sh.cut || b.Arrived > sh.saved[b]
+	}
+	owedFrom := r.owedFrom(never)
+	for _, b := range sh.blocks {
+		b.handedIn = b.handedIn || !b.mayBeContextOf(owedFrom)
 	}
 }

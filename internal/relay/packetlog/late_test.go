@@ -15,7 +15,7 @@ func TestAnUploadThatEndsInsideABacklogNamesThePacketsThatFollow(t *testing.T) {
 		p := trunk.Packet{Video: true, Seq: seq, Payload: make([]byte, size)}
 		p.Capture = second(1) + clock.Time(seq)
 		var d draft
-		d.add(trunk.Run{Speaker: 1, Stream: trunk.NewStream(1, 1), Source: 1, Arrived: p.Capture, Records: p.Append(nil)}, 0)
+		d.add(trunk.Run{Speaker: 1, Stream: trunk.NewStream(1, 1), Source: 1, Arrived: p.Capture, Records: p.Append(nil)})
 		s.add("red", &d)
 	}
 	s.End("red", nil)

@@ -8,14 +8,14 @@ import (
 	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
-// A restarted relay does not know how far its copy of the other relay's log is whole, and fetches all of it again.
-// So a fetched block is written only if it has a packet that an earlier process has not left on the disk.
+// A restarted relay does not know how complete its copy of the other relay's log is, so it fetches the whole log again. Of each fetched
+// block it writes only the packets that an earlier process has not left on the disk.
 
-// dropRefetched releases the block of a write, and reports that, if it adds nothing to the disk.
-func (s *Store) dropRefetched(w write) bool {
+// dropRefetched takes out of a write and its block the packets that are on the disk. It releases a block of which nothing is left.
+func (s *Store) dropRefetched(w *write) {
 	earlier := s.earlierCopies(w.block)
 	if len(earlier) == 0 {
-		return false
+		return
 	}
 	stored := map[packetID]bool{}
 	for _, b := range earlier {
@@ -24,15 +24,14 @@ func (s *Store) dropRefetched(w write) bool {
 			stored[id] = true
 		}
 	}
-	for id := range packetIDs(w.bytes) {
-		if !stored[id] {
-			return false
-		}
-	}
+	w.runs.data = filterRuns(w.runs.data, func(run trunk.Run, p *trunk.Packet) bool { return !stored[idOf(run, *p)] })
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.release(w.room, func(b *block) bool { return b == w.block })
-	return true
+	if len(w.runs.data) == 0 {
+		s.release(w.room, func(b *block) bool { return b == w.block })
+	} else if !w.released {
+		s.setData(w.block, w.runs.data)
+	}
 }
 
 // earlierCopies returns the blocks of earlier processes that may have the packets of a fetched one.
@@ -53,16 +52,20 @@ type packetID struct {
 	speaker room.Speaker
 	track   trunk.Source
 	video   bool
-	// A straggler is logged a second time once its age is proved.
+	// A late packet is logged a second time once its age is proved, with trunk.Packet.Straggler set. The two are not duplicates.
 	straggler bool
 	seq       int64
+}
+
+func idOf(run trunk.Run, p trunk.Packet) packetID {
+	return packetID{run.Speaker, trunk.Source{Stream: run.Stream, Layer: p.Layer}, p.Video, p.Straggler, p.Seq}
 }
 
 func packetIDs(data []byte) iter.Seq[packetID] {
 	return func(yield func(packetID) bool) {
 		for run := range runsOf(data) {
 			for p := range run.Packets() {
-				if !yield(packetID{run.Speaker, trunk.Source{Stream: run.Stream, Layer: p.Layer}, p.Video, p.Straggler, p.Seq}) {
+				if !yield(idOf(run, p)) {
 					return
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 
 	"kiteline.dev/kiteline/internal/recording/feed"
@@ -12,7 +13,7 @@ import (
 	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
-// maxReads bounds the reads that wait for the disk. A replay that finds no place tries again.
+// maxReads bounds the reads that wait for the disk. A replay that finds the queue full tries again later.
 const maxReads = 32
 
 // A Replay reads what a store has of one room, in steps and about in order of capture. It never waits for the disk.
@@ -26,34 +27,53 @@ type Replay struct {
 	queue   []*block  // by First
 	sent    []summary // of those that the reader may not have passed
 	pending *read
+	records sentRecords
 	// unsaved has, for each source, the First of its earliest block that was not saved when it was queued.
 	unsaved map[uint64]clock.Time
+	// contexts has, for each source, from when its packets are needed to decode the span.
+	contexts map[uint64]decodingContext
 }
 
-// A read is some blocks' data, once it is done.
+// A decodingContext is the earliest context of the blocks that a replay needs, and of the last block before them.
+type decodingContext struct {
+	from    clock.Time
+	reached bool // there has been a block that is needed
+}
+
+func (c decodingContext) with(b *block, needed bool) decodingContext {
+	if needed || c.reached {
+		return decodingContext{min(c.from, b.context), true}
+	}
+	return decodingContext{from: b.context}
+}
+
+// scratch has the memory in which replays put the runs of an excerpt on the room clock.
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+// A read is some blocks' runs, once it is done.
 type read struct {
 	blocks  []*block
 	offsets feed.Offsets
-	data    [][]byte
+	runs    []blockData
 	done    atomic.Bool
 }
 
 // A Span says what a replay is to have next.
 type Span struct {
-	// It has all that is not saved, and all that was captured from Since on, both with their context; but only as far as Until.
+	// The replay has all unsaved packets and all that were captured from Since on, each with their context. It goes no further than Until.
 	Since, Until clock.Time
-	// What came into the histories from HeldSince on may be left out, as the caller has it from there.
+	// Packets that came into the histories from HeldSince on may be left out, since the caller reads them there.
 	HeldSince clock.Time
 	// What had reached its source before ArrivedSince is left out.
 	ArrivedSince clock.Time
-	// Peer, unless 0, is the source that the reader is. What was fetched from it is left out: two relays that fetch each other's
-	// logs would otherwise pass the same packets to and fro without end.
+	// Peer, unless 0, is the reader's own source. Packets that were fetched from that source are left out. Two relays that fetch each
+	// other's logs would otherwise pass the same packets to and fro without end.
 	Peer uint64
 }
 
-// Replay returns one that has read nothing yet, of the sources for which covers is true. The store may be nil.
+// Replay starts a replay of a room's sources for which covers is true. The store may be nil.
 func (s *Store) Replay(id room.ID, covers func(source uint64) bool) *Replay {
-	return &Replay{store: s, room: id, covers: covers, unsaved: map[uint64]clock.Time{}}
+	return &Replay{store: s, room: id, covers: covers, unsaved: map[uint64]clock.Time{}, contexts: map[uint64]decodingContext{}}
 }
 
 func byFirst(a, b *block) int { return cmp.Compare(a.First, b.First) }
@@ -64,6 +84,13 @@ func (r *Replay) refresh(span Span) {
 		first, queued := sort.Search(len(log.blocks), func(i int) bool { return log.blocks[i].serial > r.seen }), len(r.queue)
 		for _, b := range log.blocks[first:] {
 			r.seen, r.queue = b.serial, append(r.queue, b)
+			if !b.quarantined() {
+				c, known := r.contexts[b.Source]
+				if !known {
+					c.from = never
+				}
+				r.contexts[b.Source] = c.with(b, log.owes(b) || b.Last >= span.Since)
+			}
 			if log.owes(b) {
 				r.unsaved[b.Source] = min(cmp.Or(r.unsaved[b.Source], never), b.First)
 			}
@@ -80,7 +107,8 @@ func (r *Replay) refresh(span Span) {
 func (r *Replay) needs(span Span, b *block) bool {
 	since := min(span.Since, cmp.Or(r.unsaved[b.Source], never))
 	readerHas := b.Arrived < span.ArrivedSince || span.Peer != 0 && b.fetchedFrom == span.Peer
-	return !b.released && !readerHas && (b.Last.Add(Reach) >= since || b.room.owes(b))
+	from := max(since.Add(-Reach), min(since, r.contexts[b.Source].from))
+	return !b.released && !readerHas && (b.Last >= from || b.room.owes(b))
 }
 
 // FirstSince returns the capture time of the first packet from a time on, or of somewhat before that, and whether there is any.
@@ -103,6 +131,7 @@ func (r *Replay) FirstSince(since clock.Time) (first clock.Time, ok bool) {
 }
 
 // Step calls send with some runs of the span, and reports whether it has now sent all that the store has of it.
+// A run's records are valid only until send returns.
 func (r *Replay) Step(span Span, send func(trunk.Run)) (done bool) {
 	if r.store == nil {
 		return true
@@ -113,7 +142,15 @@ func (r *Replay) Step(span Span, send func(trunk.Run)) (done bool) {
 	if r.pending == nil || !r.pending.done.Load() {
 		return done && r.pending == nil
 	}
-	for i, data := range r.pending.data {
+	buffer := scratch.Get().(*[]byte)
+	defer scratch.Put(buffer)
+	for i, runs := range r.pending.runs {
+		data := runs.data
+		if runs.excerpt != nil {
+			data = r.appendUnsent((*buffer)[:0], runs.excerpt)
+			*buffer = data
+			runs.unref()
+		}
 		for run := range r.pending.blocks[i].runs(data) {
 			run.Replay, run.Saved = true, run.Arrived <= r.pending.offsets.Of(run.Source)
 			send(run)
@@ -130,7 +167,7 @@ func (r *Replay) start(span Span) (last bool) {
 	defer s.mu.Unlock()
 	r.refresh(span)
 	next, onDisk, bytes := new(read), false, 0
-	// Held blocks are passed over only if no others are left, as the caller then reads the histories at once.
+	// We skip the blocks that the histories hold only if no other blocks are left, because the caller then reads the histories at once.
 	wanted := func(b *block) bool {
 		held := span.HeldSince != 0 && b.born >= span.HeldSince
 		return !held && r.covers(b.Source) && r.needs(span, b)
@@ -139,11 +176,11 @@ func (r *Replay) start(span Span) (last bool) {
 		return true
 	}
 	more := func() bool { return len(r.queue) > 0 && r.queue[0].First <= span.Until }
-	for ; more() && bytes < blockSize && (r.queue[0].data != nil || len(s.reads) < maxReads); r.refresh(span) {
+	for ; more() && bytes < blockSize && (r.queue[0].size() > 0 || len(s.reads) < maxReads); r.refresh(span) {
 		b := shift(&r.queue)
 		if r.sent = append(r.sent, b.summary); r.covers(b.Source) {
-			next.blocks, next.data = append(next.blocks, b), append(next.data, b.data)
-			onDisk, bytes = onDisk || b.data == nil, bytes+max(len(b.data), int(b.Size))
+			next.blocks, next.runs = append(next.blocks, b), append(next.runs, b.ref())
+			onDisk, bytes = onDisk || b.size() == 0, bytes+max(b.size(), int(b.Size))
 		}
 	}
 	if len(next.blocks) == 0 {
@@ -166,15 +203,16 @@ func (s *Store) read() {
 	s.mu.Unlock()
 	for _, r := range reads {
 		for i, b := range r.blocks {
-			if r.data[i] == nil {
-				r.data[i] = s.loadOrSkip(b)
+			if r.runs[i].size() == 0 {
+				r.runs[i].data = s.loadOrSkip(b)
 			}
 		}
 		r.done.Store(true)
 	}
 }
 
-// loadOrSkip is load for a replay. A feed does not wait for a disk that fails, so the block stays owed until it can be handed in.
+// loadOrSkip is load for a replay. A feed does not wait for a failing disk, so after an error the replay skips the block. The block stays
+// owed until it can be handed in.
 func (s *Store) loadOrSkip(b *block) []byte {
 	data, err := s.load(b)
 	if err != nil {

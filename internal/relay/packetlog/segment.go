@@ -22,8 +22,8 @@ const (
 	Folder = "archive"
 	// segmentName has a segment's number.
 	segmentName = "%016x.log"
-	// erasedPrefix and zeros replace the data of a block of which its recording has all. The block stays in its
-	// batch's table. Zeros alone could be a write that the disk has lost.
+	// Once the recording has all of a block, erasedPrefix and zeros overwrite the block's data. The block stays in its batch's table. Zeros
+	// alone would look like a write that the disk has lost.
 	erasedPrefix = "(erased)"
 )
 
@@ -80,24 +80,25 @@ func (s *Store) pathOf(g *segment) string {
 type write struct {
 	*block
 	id     room.ID
-	bytes  []byte
+	runs   blockData
 	placed extent
 	lost   clock.Time
 }
 
-// encodeBatch returns the batch of some writes that is to lie at an offset, and places each.
-func encodeBatch(offset int64, writes []write) []byte {
+// encodeBatch returns the batch of some writes that is to lie at an offset, and places each. It reuses the memory of an earlier batch.
+func encodeBatch(earlier []byte, offset int64, writes []write) []byte {
 	tableSize, dataSize := 0, 0
 	for _, w := range writes {
-		tableSize, dataSize = tableSize+entrySize+len(w.id), dataSize+len(w.bytes)
+		tableSize, dataSize = tableSize+entrySize+len(w.id), dataSize+w.runs.size()
 	}
-	batch := make([]byte, batchHeader+tableSize, batchHeader+tableSize+dataSize)
+	batch := slices.Grow(earlier[:0], batchHeader+tableSize+dataSize)[:batchHeader+tableSize]
 	table := batch[batchHeader:batchHeader]
 	for i := range writes {
-		w := &writes[i]
-		w.placed = extent{offset + int64(len(batch)), uint32(len(w.bytes)), feed.Checksum(w.bytes)}
+		w, at := &writes[i], len(batch)
+		batch = w.runs.appendTo(batch)
+		w.placed = extent{offset + int64(at), uint32(len(batch) - at), feed.Checksum(batch[at:])}
 		table, _ = binary.Append(table, le, entry{w.summary, w.placed, w.lost, uint8(len(w.id))}) // It fails only for types of no fixed size.
-		table, batch = append(table, w.id...), append(batch, w.bytes...)
+		table = append(table, w.id...)
 	}
 	le.PutUint32(batch, uint32(len(table)))
 	le.PutUint32(batch[4:], feed.Checksum(table))
@@ -138,8 +139,8 @@ func (s *Store) scan() {
 	s.markOwed()
 }
 
-// An empty file, named as a segment with owedSuffix, says that the feeds have gone on without some of that segment because
-// it could not be read. Their offsets then say nothing of it, so a later process hands in all that it has.
+// An empty file with a segment's name and owedSuffix says that a replay could not read some of that segment, and the feeds have gone on
+// without it. Their offsets then prove nothing about the segment, so a later process hands in all of its packets.
 const owedSuffix = ".owed"
 
 // markOwed marks the segments that have been skipped. It tries again when it is next called, if the disk fails at that too.
@@ -237,9 +238,10 @@ func (s *Store) load(b *block) ([]byte, error) {
 	var err error
 	for range readTries {
 		s.mu.Lock()
-		data, released, g, at := b.data, b.released, b.segment, b.extent
+		held, released, g, at := b.ref(), b.released, b.segment, b.extent
 		s.mu.Unlock()
-		if data != nil || released || g == nil {
+		data := held.bytes()
+		if held.unref(); data != nil || released || g == nil {
 			return data, nil
 		}
 		var file *os.File

@@ -42,7 +42,7 @@ func said(id room.ID, n int) trunk.Run {
 func add(s *Store, id room.ID, seconds ...int) {
 	for _, n := range seconds {
 		var d draft
-		d.add(said(id, n), 0)
+		d.add(said(id, n))
 		s.add(id, &d)
 	}
 }
@@ -150,13 +150,27 @@ func TestAFeedThatHasEndedLeavesNoByteInAFileThatOthersNeed(t *testing.T) {
 	}
 }
 
+func TestAHeadIsReadOnlyOnceItsLogHasLongBeenOverdueOrHasStopped(t *testing.T) {
+	s := open(t.TempDir())
+	for n := range 12 {
+		add(s, "red", n)
+		if read := len(s.Unheard()) > 0; read != (time.Duration(n)*time.Second >= Reach) {
+			t.Errorf("after %d s the head is read: %v", n, read)
+		}
+	}
+	add(s, "blue", 1)
+	if s.Unheard(); !slices.Contains(s.Unheard(), "blue") {
+		t.Error("nobody reads the head of a room whose log has stopped")
+	}
+}
+
 func TestALateLogIsKeptUntilAStoreHasTakenItInBoundedUploads(t *testing.T) {
 	s := open(t.TempDir())
 	const seconds = 200
 	for n := range seconds {
 		run, d := said("red", n), draft{}
 		run.Records = (&trunk.Packet{Seq: int64(n), Payload: make([]byte, 60_000)}).Append(nil)
-		d.add(run, 0)
+		d.add(run)
 		s.add("red", &d)
 	}
 	s.End("red", savedTo(9))
@@ -187,7 +201,7 @@ func TestLateVideoBringsItsKeyframeThoughThatTakesSeveralUploads(t *testing.T) {
 		for n := range frames {
 			p, d := trunk.Packet{Video: true, Key: n == 0 || n == key, Seq: int64(n), Time: int64(n), Payload: make([]byte, 60_000)}, draft{}
 			p.Capture = at(n)
-			d.add(trunk.Run{Stream: trunk.NewStream(1, 1), Source: 1, Arrived: at(n), Records: p.Append(nil)}, 0)
+			d.add(trunk.Run{Stream: trunk.NewStream(1, 1), Source: 1, Arrived: at(n), Records: p.Append(nil)})
 			s.add("red", &d)
 		}
 		offsets := feed.Offsets{{Source: 1, Before: at(frames - 1 - unsaved)}}

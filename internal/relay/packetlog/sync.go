@@ -6,17 +6,17 @@ import (
 	"slices"
 )
 
-// After a sync has failed, the system may have dropped what it could not write, and a later sync of that file succeeds all the same.
-// So the blocks that it was for are written to a new one, and the tail, which also has their packets, waits for that.
+// After a failed fsync, the kernel may have dropped the pages that it could not write, and a later fsync of that file succeeds all the
+// same. So the store writes the affected blocks again, to a new segment. The tail also has their packets, and is kept until then.
 
 // syncState is guarded by the store's lock.
 type syncState struct {
 	paths   []string
 	written []*block // since the last sync began
 	doubted []*block // their sync has failed
-	pending int      // how many blocks are either, or are being synced
+	pending int      // how many blocks are in those two lists, or are being synced
 	failing bool
-	// The generations of the tail before these have had all their packets written to segments, and synced there.
+	// All packets in the tail's generations before writtenTail have been written to segments. Those before syncedTail have been synced too.
 	writtenTail, syncedTail uint64
 }
 
@@ -32,6 +32,9 @@ func (s *Store) sync() (failed error) {
 		if err := s.syncFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			failed = err
 		}
+	}
+	if failed != nil {
+		s.doubtTail()
 	}
 
 	s.mu.Lock()
@@ -103,8 +106,9 @@ func (s *Store) rewrite() error {
 	return failed
 }
 
-// withFollowers returns those of some blocks that are not released, and of all that follow them in their
-// segments. A start reads no further than a lost table. The caller is the writer, and holds the store's lock.
+// withFollowers returns the given blocks and all that follow them in their segments, except those that are released. The
+// followers need writing again too, because a restart reads a segment only up to its first lost table. The caller is the
+// writer, and holds the store's lock.
 func withFollowers(blocks []*block) (all []*block) {
 	var segments []*segment
 	from := map[*segment]int64{}
@@ -133,7 +137,7 @@ func (s *Store) rewriteBatch(blocks []*block) error {
 			return err
 		}
 		if data != nil {
-			writes = append(writes, write{block: b, id: b.room.id, bytes: data, lost: s.LostUpTo()})
+			writes = append(writes, write{block: b, id: b.room.id, runs: blockData{data: data}, lost: s.LostUpTo()})
 		}
 	}
 	if audio, _ := s.hasSpace(); !audio && len(writes) > 0 {
@@ -141,3 +145,7 @@ func (s *Store) rewriteBatch(blocks []*block) error {
 	}
 	return s.write(writes)
 }
+
+// SyncWith has the store sync its files and folders by a function, so that a test can tell what a loss of power would leave.
+// It must be called before the store works.
+func (s *Store) SyncWith(sync func(paths ...string) error) { s.syncFile = sync }

@@ -12,6 +12,7 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/sys/space"
+	"kiteline.dev/kiteline/internal/wire/addendum"
 	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
@@ -22,6 +23,8 @@ type tailed struct {
 	logs      []*Log
 	histories []*History
 	now       clock.Time
+	diskHangs bool
+	stuck     *Log // it gets no commits
 }
 
 func newTailed(dir string, rooms, cameras int) *tailed {
@@ -31,9 +34,9 @@ func newTailed(dir string, rooms, cameras int) *tailed {
 	}
 	for i := range rooms {
 		log := New(l.now, room.ID(fmt.Sprint("room-", i)), new(Pool), &l.tail, l.store)
-		for stream := range trunk.Stream(cameras) {
+		for camera := range uint64(cameras) {
 			h := new(History)
-			log.Open(h, Origin{Source: 1, Speaker: 1, Stream: stream, Local: true})
+			log.Open(h, Origin{Source: 1, Speaker: 1, Stream: trunk.NewStream(1, camera), Local: true})
 			l.histories = append(l.histories, h)
 		}
 		l.logs = append(l.logs, log)
@@ -103,6 +106,79 @@ func TestADiskThatHangsCostsTheTailBoundedMemoryAndItsWatermark(t *testing.T) {
 	l.run(time.Second)
 	if lost := Open(filepath.Join(dir, Folder), 1<<30).LostUpTo(); lost != hung {
 		t.Errorf("the next process takes the tail as whole from %v before the end of its gap", hung.Sub(lost))
+	}
+}
+
+func TestADeathBetweenARoundsTwoWritesCostsTheTailOnlyThatRoundsWatermark(t *testing.T) {
+	for missing, wantWhole := range map[int]bool{1: true, 2: false} {
+		dir := t.TempDir()
+		l := newTailed(dir, 1, 1)
+		l.run(time.Second)
+		l.histories[0].Append(l.now.Add(TailEvery), &trunk.Packet{Seq: 1, Payload: []byte{1}})
+		l.run(TailEvery)
+		path := l.store.tail.files[videoLane].Name()
+		data, _ := os.ReadFile(path)
+		batches := soundBatches(data)
+		if err := os.WriteFile(path, slices.Concat(batches[:len(batches)-missing]...), 0o600); err != nil {
+			t.Fatal(err)
+		}
+
+		next := Open(filepath.Join(dir, Folder), 1<<30)
+		if whole := next.LostUpTo() == 0; whole != wantWhole {
+			t.Errorf("without its last %d batches of video, the tail counts as whole: %v", missing, whole)
+		}
+		if upTo := next.Watermark("room-0", 1); wantWhole && (upTo == 0 || upTo >= l.now) {
+			t.Errorf("the watermark is %v before the round that lacks its video", l.now.Sub(upTo))
+		}
+		next.End("room-0", nil)
+		hasAudio := func(run addendum.Run) bool {
+			return slices.ContainsFunc(slices.Collect(run.Packets()), func(p trunk.Packet) bool { return !p.Video })
+		}
+		if !slices.ContainsFunc(next.Late(1).Logs[0].Runs, hasAudio) {
+			t.Error("the audio of that round is not handed in")
+		}
+	}
+}
+
+// A relay may die and go back to format 8, whose tail has no interim records. That build restores each run that opens with a packet.
+func TestAnOlderRelayFindsOnlyWholePacketsAmongTheInterimRecords(t *testing.T) {
+	dir := t.TempDir()
+	l := newTailed(dir, 1, 0)
+	l.run(TailEvery)
+	onAir, payload := trunk.NewStream(1, 1), []byte("speech")
+	record := func(kind trunk.Interim, stream trunk.Stream, p trunk.Packet) {
+		l.logs[0].Interim(trunk.Run{Speaker: 1, Stream: stream, Interim: kind, Arrived: l.now, Records: p.Append(nil)})
+	}
+	redated := trunk.Packet{Seq: 1}
+	redated.Capture = l.now.Add(-time.Second)
+	record(trunk.Stated, onAir, trunk.Packet{Seq: 1, Payload: payload})
+	record(trunk.Redated, onAir, redated)
+	record(trunk.Stated, onAir, trunk.Packet{Seq: 2, Payload: payload})
+	record(trunk.Withdrawn, trunk.QuarantineStream(uint64(onAir)), trunk.Packet{Seq: 2})
+	l.run(TailEvery)
+
+	data, _ := os.ReadFile(l.store.tail.files[audioLane].Name())
+	var found []string
+	for entries := soundBatches(data)[0][tailHeader:]; len(entries) > 0; {
+		var m trunk.Message
+		var p trunk.Packet
+		size, _ := m.Read(entries[1+entries[0]:])
+		if entries = entries[1+int(entries[0])+size:]; m.Kind == trunk.Packets && p.Read(m.Run.Records) > 0 {
+			found = append(found, string(p.Payload))
+		}
+	}
+	if !slices.Equal(found, []string{"speech", "speech"}) {
+		t.Errorf("an older relay finds the payloads %q", found)
+	}
+
+	next := Open(filepath.Join(dir, Folder), 1<<30)
+	next.End("room-0", nil)
+	var handedIn []trunk.Packet
+	for _, run := range next.Late(1).Logs[0].Runs {
+		handedIn = slices.AppendSeq(handedIn, run.Packets())
+	}
+	if len(handedIn) != 1 || handedIn[0].Capture != redated.Capture || !slices.Equal(handedIn[0].Payload, payload) {
+		t.Errorf("this build hands in %+v", handedIn)
 	}
 }
 

@@ -1,8 +1,24 @@
 package packetlog
 
-import "kiteline.dev/kiteline/internal/sys/prefetch"
+import (
+	"kiteline.dev/kiteline/internal/sys/prefetch"
+	"kiteline.dev/kiteline/internal/wire/trunk"
+)
 
 // Nothing in this file changes any result. See package prefetch.
+
+// WarmFields prefetches the fields that Append and Read use.
+func (h *History) WarmFields() { prefetch.Fields(&h.pool, &h.video) }
+
+// WarmEnd prefetches where a payload of some size would be appended. Call it some time after Warm.
+func (h *History) WarmEnd(payload int) {
+	records := h.Tail()
+	if end := len(records) + trunk.RecordHeader + payload; end < cap(records) {
+		prefetch.Slice(records[len(records):end])
+	} else if spare := *h.pool; len(spare) > 0 {
+		prefetch.Slice(spare[len(spare)-1][:min(pageSize, trunk.RecordHeader+payload)])
+	}
+}
 
 // Warm prefetches what Append looks at first.
 func (h *History) Warm() {
@@ -19,12 +35,32 @@ func (h *History) WarmPage(at Position) {
 	}
 }
 
-// WarmRecord prefetches the start of what After returns. Call it some time after WarmPage.
-func (h *History) WarmRecord(at Position) {
-	const start = 512 // bytes; the processor sees a copy coming by then
+// WarmRecord prefetches so many bytes of the records from a position on. Call it some time after WarmPage.
+func (h *History) WarmRecord(at Position, bytes int) {
 	if i, offset := h.locate(at); at < h.end && i >= 0 && i < len(h.pages) {
 		records := h.pages[i].records[min(offset, len(h.pages[i].records)):]
-		prefetch.Slice(records[:min(len(records), start)])
+		prefetch.Slice(records[:min(len(records), bytes)])
+	}
+}
+
+// WarmToRead prefetches the fields that Read and End use.
+func (h *History) WarmToRead() { prefetch.Fields(&h.pages, &h.end) }
+
+// WarmPages prefetches what Read looks at first, for a position and for the page after it. Call it some time after WarmToRead.
+func (h *History) WarmPages(at Position) {
+	i, _ := h.locate(at)
+	for end := min(i+2, len(h.pages)); i >= 0 && i < end; i++ {
+		prefetch.Of(&h.pages[i].records)
+	}
+}
+
+// WarmRecords prefetches up to so many bytes of the records from a position on, in those two pages. Call it some time after WarmPages.
+func (h *History) WarmRecords(at Position, bytes int) {
+	i, offset := h.locate(at)
+	for end := min(i+2, len(h.pages)); i >= 0 && i < end && bytes > 0; i, offset = i+1, 0 {
+		records := h.pages[i].records[min(offset, len(h.pages[i].records)):]
+		prefetch.Slice(records[:min(len(records), bytes)])
+		bytes -= len(records)
 	}
 }
 

@@ -18,13 +18,13 @@ import (
 const (
 	// A segment is closed at segmentSize bytes, so that it can be removed once its own blocks are released.
 	segmentSize = 64 << 20
-	// batchSize closes a batch.
-	batchSize = 16 << 20
+	// batchSize closes a batch. The store keeps the memory of one.
+	batchSize = 4 << 20
 )
 
-// A store, the ledger or a mixer's spool may share the disk, and the log is of use only if those can go on.
-// So it leaves leaveFree, or leaveShare of the disk if that is more, and of the rest at most half is taken by
-// audio and video together. Video stops at a quarter, so that audio can go on for over ten times as long.
+// A store node, the ledger or a mixer's spool may share the disk, and the log is useful only if those can go on. So the log leaves
+// leaveFree, or leaveShare of the disk if that is more, and takes at most half of the rest. It stops writing video at a quarter, so that
+// audio can go on for over ten times as long.
 var (
 	leaveFree  = space.Amount{Bytes: 1 << 30, Inodes: 10_000}
 	leaveShare = 0.025
@@ -56,6 +56,7 @@ func (s *Store) Run(ctx context.Context) {
 		}
 		s.report(s.flush())
 	}
+	s.uncover(never) // The tail is about to be removed.
 	err := s.flush()
 	syncer.Wait()
 	err = errors.Join(err, s.sync(), s.rewrite(), s.sync())
@@ -76,9 +77,10 @@ func (s *Store) Work() {
 	s.read()
 }
 
-// flush erases what has been released, writes the other blocks, and then removes what has expired of the tail.
+// flush erases what has been released, writes the other blocks that the tail does not cover, and then removes what has expired of the tail.
 func (s *Store) flush() (failed error) {
-	expired := s.tail.expired()
+	expired, uncovered := s.tail.expired(s.deferred.memory.Load() > 0)
+	s.uncover(uncovered)
 	s.erase()
 	s.markOwed()
 	for more := true; more; {
@@ -117,12 +119,17 @@ func (s *Store) writeBatch() (more bool, _ error) {
 		return false, errFull
 	}
 	writes, more := s.nextWrites()
-	writes = slices.DeleteFunc(writes, s.dropRefetched)
+	for i := range writes {
+		s.dropRefetched(&writes[i])
+	}
+	writes = slices.DeleteFunc(writes, func(w write) bool { return w.runs.size() == 0 })
 	var short error
 	if !video {
 		for i := range writes {
 			w := &writes[i]
-			w.bytes, w.lost, short = withoutVideo(w.bytes), max(w.lost, w.Arrived), errFull
+			audio := withoutVideo(w.runs.bytes())
+			w.runs.unref()
+			w.runs, w.lost, short = blockData{data: audio}, max(w.lost, w.Arrived), errFull
 		}
 	}
 	err := s.write(writes)
@@ -134,12 +141,13 @@ func (s *Store) writeBatch() (more bool, _ error) {
 		switch {
 		case err == nil:
 			s.cached = append(s.cached, w.block)
-			s.counts.Written += int64(len(w.bytes))
+			s.counts.Written += int64(w.runs.size())
 		case w.audioOnly:
 			thinned = append(thinned, w.block)
 		default:
 			whole = append(whole, w.block)
 		}
+		w.runs.unref()
 	}
 	if err != nil {
 		s.thinned, s.whole = append(thinned, s.thinned...), append(whole, s.whole...)
@@ -156,7 +164,7 @@ func (s *Store) nextWrites() (writes []write, more bool) {
 	for _, queue := range [...]*[]*block{&s.thinned, &s.whole} {
 		for len(*queue) > 0 && size < batchSize {
 			if b := shift(queue); !b.released {
-				writes, size = append(writes, write{block: b, id: b.room.id, bytes: b.data, lost: s.lost}), size+len(b.data)
+				writes, size = append(writes, write{block: b, id: b.room.id, runs: b.ref(), lost: s.lost}), size+b.size()
 			}
 		}
 	}
@@ -191,7 +199,8 @@ func (s *Store) write(writes []write) error {
 	if err != nil {
 		return err
 	}
-	n, err := g.file.Write(encodeBatch(g.size, writes))
+	s.batch = encodeBatch(s.batch, g.size, writes)
+	n, err := g.file.Write(s.batch)
 	s.mu.Lock()
 	if s.syncs.add(s.pathOf(g)); g.size == 0 {
 		s.syncs.add(s.dir, filepath.Dir(s.dir))
@@ -262,7 +271,7 @@ func (s *Store) erase() {
 
 	for _, g := range dead {
 		g.close()
-		if os.Remove(s.pathOf(g)) == nil && g.marked { // One that stays is found again by the next process.
+		if space.Remove(s.pathOf(g)) == nil && g.marked { // One that stays is found again by the next process.
 			_ = os.Remove(s.pathOf(g) + owedSuffix)
 		}
 		s.take(space.Amount{Bytes: -g.size, Inodes: -1})

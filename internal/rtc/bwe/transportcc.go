@@ -18,8 +18,8 @@ type transportCC struct {
 	// A message that was lost may have reported the late arrival of any unsettled packet up to inDoubt.
 	inDoubt rtc.Seq
 
-	queue queueDetector
 	loss  lossDetector
+	queue queueDetector
 	probe probe
 	// shortQueue is set if the latest congestion showed as loss and not as delay, or left a queue that may be full.
 	shortQueue bool

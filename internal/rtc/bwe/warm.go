@@ -1,31 +1,29 @@
 package bwe
 
-import (
-	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/sys/prefetch"
-)
+import "kiteline.dev/kiteline/internal/sys/prefetch"
 
-// Warm prefetches the detectors that feedback goes through, and where the estimator has got to.
+// Warm prefetches where the estimator has got to, and the loss. Call it some time after prefetching e.
 func (e *Estimator) Warm() {
 	if t := e.transport; t != nil {
-		prefetch.Of(&t.newest)
-		prefetch.Of(&t.queue)
-		prefetch.Of(&t.loss)
+		prefetch.Fields(&t.newest, &t.loss)
 	}
 }
 
-// WarmToSend prefetches where the next packets will be noted. Call it some time after Warm.
-func (e *Estimator) WarmToSend() {
+// WarmToSend prefetches where so many packets will be noted. Call it some time after Warm.
+func (e *Estimator) WarmToSend(packets int) {
 	if t := e.transport; t != nil {
-		prefetch.Of(t.packet(t.newest + 1))
-		prefetch.Of(t.packet(t.newest + 5))
+		first := int((t.newest + 1) % historySize)
+		prefetch.Slice(t.history[first:min(first+packets, historySize)])
 	}
 }
 
-// WarmForFeedback prefetches the packets that the next feedback will name. Call it some time after Warm.
+// WarmForFeedback prefetches the detector of queues, and the packets that the next feedback will name. Call it some time after Warm.
 func (e *Estimator) WarmForFeedback() {
-	const perLine, lines = 4, 6
-	for i := 0; e.transport != nil && i < lines; i++ {
-		prefetch.Of(e.transport.packet(e.transport.settled + 1 + perLine*rtc.Seq(i)))
+	const perLine, most = 4, 32 // packets
+	if t := e.transport; t != nil {
+		prefetch.Of(&t.queue)
+		for seq := t.settled; seq <= min(t.newest, t.settled+most); seq += perLine {
+			prefetch.Of(t.packet(seq))
+		}
 	}
 }

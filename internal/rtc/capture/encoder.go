@@ -7,41 +7,43 @@ import (
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
-// A broadcast encoder may look seconds ahead before it sends a frame, while it sends the sound at once. Its
-// frames are placed by their arrivals, so only its sender reports can show that, and put the two in step again.
+// A broadcast encoder may look seconds ahead before it sends a video frame, while it sends audio at once. An encoder's frames are placed by
+// their arrivals, so the video would be mixed late. Only the sender reports show that lag, and this file uses them to restore lip sync.
 const (
 	// maxLookahead is the longest that a report is believed to show a frame to have been in the encoder.
 	maxLookahead = 4 * time.Second
-	// A first report may be wrong by seconds, so it counts only if one of the two tracks is encoded within promptEncoding.
+	// A track's first sender report may be wrong by seconds. So until later reports confirm them, the reports count only if they show that
+	// one of the two tracks is encoded within promptEncoding.
 	promptEncoding = 500 * time.Millisecond
-	// minSkew is how far out of step two tracks must be for one to be delayed. The mixer's Estimator mends less.
+	// minSkew is how far out of sync two tracks must be before we delay one. The mixer's Estimator corrects smaller skews.
 	minSkew = 100 * time.Millisecond
 )
 
-// A reading is what a track's sender reports say of the media that is being captured.
+// A reading sums up a track's sender reports, which say what media time is being captured as they are written.
 type reading struct {
 	transit   clock.Time // the quickest report's arrival less its media time, or 0
 	toSender  clock.Time // see track
-	confirmed bool       // the last two reports agreed
-	refuted   bool       // they did not
+	confirmed bool       // the last two reports agreed on toSender
+	refuted   bool       // the last two reports disagreed
 }
 
 func (r *reading) take(transit, toSender clock.Time) {
 	agrees := toSender.Sub(r.toSender).Abs() <= minEncoding
 	r.confirmed, r.refuted = r.transit != 0 && agrees, r.transit != 0 && !agrees
 	if r.confirmed {
-		transit = min(transit, r.transit.Add(rttJitter)) // which follows any drift, and no short queue
+		transit = min(transit, r.transit.Add(rttJitter)) // This follows any drift, and ignores a short queue.
 	}
 	r.transit, r.toSender = transit, toSender
 }
 
-// encoding returns how much longer the track's frames take to arrive than its reports do, if that can be believed.
+// encoding returns the track's encoder delay, which is how much longer its frames take to arrive than its sender reports do. known is false
+// if the reports are missing or implausible.
 func (t *track) encoding() (_ time.Duration, known bool) {
 	lag := t.offset.hi.Sub(t.reading.transit)
 	return lag, t.reported && !t.reading.refuted && -maxJump < lag && lag <= maxLookahead
 }
 
-// Encoding returns for how long an encoder's reports show it to keep each frame, or 0.
+// Encoding returns how long a send-only client keeps each frame in its encoder, as its sender reports show, or 0.
 func (c *Connection) Encoding(kind rtc.Kind) time.Duration {
 	if lag, known := c.tracks[kind].encoding(); known && c.sendOnly {
 		return max(0, lag)
@@ -49,13 +51,15 @@ func (c *Connection) Encoding(kind rtc.Kind) time.Duration {
 	return 0
 }
 
-// Due returns when a packet would have come had it been as quick as its track's sender reports, once there has been one.
+// Due returns when a packet would have arrived if it had been as quick as its track's sender reports. known is false
+// before the first sender report.
 func (c *Connection) Due(ssrc uint32, ticks int64) (_ clock.Time, known bool) {
 	t := c.trackOf(ssrc)
 	return t.codec.Time(ticks) + t.reading.transit, t.reading.transit != 0
 }
 
-// LipSync returns what to add to the Capture of an encoder's quicker track, for it to be mixed with what the slower one captured then.
+// LipSync returns the delay to add to the Capture of an encoder's quicker track, so that it is mixed in sync with the slower track. It is 0
+// for the slower track, and for a sender that receives media.
 func (c *Connection) LipSync(kind rtc.Kind) time.Duration {
 	if !c.sendOnly {
 		return 0
@@ -66,8 +70,8 @@ func (c *Connection) LipSync(kind rtc.Kind) time.Duration {
 	return max(0, -c.videoLag)
 }
 
-// SlowVideo returns what to take off the Capture of a speaker's video, whose reports and audio both show it to have waited in its encoder.
-// Their sound is part of a conversation, so unlike an encoder's it cannot wait for the picture.
+// SlowVideo returns how much to subtract from the Capture of a speaker's video, if both the sender reports and the audio show that the
+// video has waited in its encoder. A speaker's audio is part of a conversation, so we cannot delay the audio as LipSync does.
 func (c *Connection) SlowVideo(ssrc uint32) time.Duration {
 	if c.sendOnly || c.videoLag <= 0 {
 		return 0
@@ -81,7 +85,8 @@ func (c *Connection) SlowVideo(ssrc uint32) time.Duration {
 // SoundBehind returns by how much an encoder's audio has always come later than the video with the same timestamps.
 func (c *Connection) SoundBehind() time.Duration { return max(0, c.soundBehind) }
 
-// measureLag finds how far a sender's video is behind its audio. Each change makes a gap or a cut, so a small one is ignored.
+// measureLag updates videoLag, which is how far a sender's video is behind its audio. Each change of videoLag makes a gap or a cut in the
+// mix, so small changes are ignored.
 func (c *Connection) measureLag() {
 	audio, video := &c.tracks[rtc.Audio], &c.tracks[rtc.Video]
 	unconverged := !audio.converged || !video.converged
@@ -93,7 +98,7 @@ func (c *Connection) measureLag() {
 	inVideo, videoKnown := video.encoding()
 	credible := audio.reading.confirmed && video.reading.confirmed || min(inAudio, inVideo) <= promptEncoding
 	lag := video.senderOffset().hi.Sub(audio.senderOffset().hi)
-	consistent := (inVideo - inAudio - lag).Abs() <= maxJump // The two tracks' reports are by one clock.
+	consistent := (inVideo - inAudio - lag).Abs() <= maxJump // Both tracks' reports use the same NTP clock.
 	if believed := audioKnown && videoKnown && credible && consistent; !believed || lag.Abs() < minSkew {
 		lag = 0
 	}

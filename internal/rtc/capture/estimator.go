@@ -13,8 +13,9 @@ import (
 // are placed at once and as precisely as before, even if its own bounds have met only queues.
 type Estimator struct {
 	best [rtc.Kinds]Bounds
-	// quickest has the earliest upper bound among the Unbounded packets. A speaker who overruns their uplink from the start
-	// gets no other kind, and only their first packets show that a later connection has taken a queue for its path.
+	// quickest has the earliest upper bound among the Unbounded packets. A speaker who overloads their uplink from the start
+	// has only Unbounded packets. Only their first packets, which met no queue yet, can show that a later connection has
+	// mistaken a queue for a long path.
 	quickest [rtc.Kinds]Bounds
 }
 
@@ -36,7 +37,7 @@ func (e *Estimator) Observe(kind rtc.Kind, s Bounds) {
 		return
 	}
 	if known.Sender != 0 && known.Capture.Sub(s.Capture).Abs() > known.Error+s.Error {
-		*e = Estimator{} // one track's own bounds disagree, so the sender's clock has stepped, for both
+		*e = Estimator{} // One track's bounds disagree, so the sender's clock has stepped. Both tracks share that clock.
 	}
 	e.best[kind] = s
 }
@@ -51,11 +52,11 @@ func (e *Estimator) predict(kind rtc.Kind, s Bounds) (Bounds, bool) {
 	return known, !contradict(s, known)
 }
 
-// Place returns the tightest bounds on a packet to which its relay gave the bounds own. They are Unbounded, and the
-// packet is to be left out, unless its Capture is within tolerance of the truth or it has come over a long path.
+// Place returns the tightest bounds on a packet, given the bounds own that its relay gave it. The result is Unbounded, and the packet is to
+// be left out of the mix, unless its Capture is within tolerance of the truth or the packet has come over a long path.
 //
-// Hindsight is what the newest packet of the same track implies for this one (see [Bounds.After]).
-// The relay had learned more by then, which matters most to a track's first packets.
+// hindsight is what the newest packet of the same track implies for this one (see [Bounds.After]). The relay had learned more by the time
+// of that packet, which matters most to a track's first packets.
 func (e *Estimator) Place(own, hindsight Bounds, tolerance time.Duration) Bounds {
 	placed := own
 	if !contradict(own, hindsight) {
@@ -86,9 +87,9 @@ func (e *Estimator) Place(own, hindsight Bounds, tolerance time.Duration) Bounds
 	return placed
 }
 
-// Refresh returns the place of a packet that [Connection.MayBeFresh], given what the next packet that is not in such doubt implies for it.
-// If that is much later, the timestamps had stood still through a silence.
-// Otherwise it was a queue, and the packet stays where it was placed.
+// Refresh returns the final bounds of a packet for which [Connection.MayBeFresh] was true. implied is what the next packet that is free of
+// that doubt implies for this one. If implied is much later than placed, the timestamps had slipped during a silence, and implied is right.
+// Otherwise the packet had waited in a queue, and stays where it was placed.
 func Refresh(placed, implied Bounds) Bounds {
 	if !implied.Unbounded && implied.Earliest().Sub(placed.Latest()) > maxJump {
 		return implied

@@ -16,22 +16,24 @@ const (
 
 	// Frames whose bounds are no wider than safeWidth are mixed within 300 ms of their capture, even if all of that is a queue on the way up.
 	safeWidth = 520 * time.Millisecond
-	// An uplink may lose one packet in tolerableLoss. It counts as full from when it has lost fullLosses
-	// more than that, until it has made up for them. No more than maxLosses are held against it.
+	// An uplink may lose one packet in tolerableLoss without counting as full. It counts as full once it has lost fullLosses packets beyond
+	// that rate, and until enough good packets have made up for those. The count of excess losses is capped at maxLosses.
 	tolerableLoss, fullLosses, maxLosses = 25, 3, 12
-	// A connection that was made while its speaker was sending may lose no more than is tolerable in its first lossProbation.
+	// A connection that was set up while its speaker was already sending may have measured a queue. Its uplink counts as full if it has any
+	// excess loss during its first lossProbation of media.
 	lossProbation = time.Second
 )
 
-// A path is what a connection's round trips take without a queue. The first is
-// the DTLS handshake, which ends before any of the speaker's media can queue.
+// A path estimates a connection's RTT without queues, which we call the path's length. The first sample is the DTLS handshake, which ends
+// before any of the speaker's media can queue.
 type path struct {
-	least   time.Duration // of all round trips
-	longest time.Duration // of the present run
+	least   time.Duration // the shortest of all round trips
+	longest time.Duration // the longest in the present run of similar round trips
 	run     int
 }
 
-// measure takes in a round trip. A slow one casts no doubt on a length that is known, but a much quicker one does.
+// measure takes in a round trip. Once the length is known, a slower round trip does not change it, but a much
+// quicker one restarts the measurement.
 func (p *path) measure(rtt time.Duration) {
 	if p.least = min(p.least, rtt); p.run < pathSamples {
 		p.run, p.longest = p.run+1, max(p.longest, rtt)
@@ -49,7 +51,8 @@ func (p *path) explains(width time.Duration) bool {
 	return p.long() && max(width, p.least) <= min(p.least+2*rttJitter, maxPath)
 }
 
-// measurePath takes in a round trip. If that casts doubt on a long path, it does on the bounds that the path explained.
+// measurePath takes in a round trip. If that shows a supposedly long path to have been a queue, the tracks with wide
+// bounds lose their convergence.
 func (c *Connection) measurePath(rtt time.Duration) {
 	wasLong := c.path.long()
 	if c.path.measure(rtt); wasLong && !c.path.long() {
@@ -59,8 +62,9 @@ func (c *Connection) measurePath(rtt time.Duration) {
 	}
 }
 
-// An uplink tells a path from a queue that has stood since before the handshake, as it does on a standby's connection if the speaker
-// sends more than their link carries. Such a queue stands only because it is full, and a full queue drops packets.
+// An uplink tells a long path from a queue that has stood since before the handshake. A standby's connection meets such a queue if
+// the speaker sends more than their link carries. A queue stands only because it is full, and a full queue drops packets, so the
+// sign that we look for is loss.
 type uplink struct {
 	expected, lost int64 // at the last report
 	excess         int64 // losses beyond the tolerable, in units of 1/tolerableLoss packets

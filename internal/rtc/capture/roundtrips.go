@@ -10,7 +10,7 @@ import (
 // A ReceiverReport is an RTCP report block that answers one of our sender reports. Its LSR and DLSR fields give the RTT (RFC 3550).
 type ReceiverReport struct {
 	RTT  time.Duration
-	Held time.Duration // by the sender, before they answered
+	Held time.Duration // DLSR: how long the sender held our report before answering
 }
 
 // A Report is an RTCP sender report.
@@ -26,8 +26,8 @@ type earlyReport struct {
 	at   clock.Time
 }
 
-// SentReport notes that we have sent a sender report, and whether the speaker has media to
-// receive. A browser answers only then.
+// SentReport notes that we have sent a sender report, and whether the speaker has media to receive. A browser answers sender
+// reports only while it receives media.
 func (c *Connection) SentReport(receives bool) { c.ignored, c.receives = c.ignored+1, receives }
 
 // WantsReceiverReport reports whether extra sender reports would help, because a running track is still Unbounded.
@@ -40,16 +40,18 @@ func (c *Connection) WantsReceiverReport(now clock.Time) bool {
 	return false
 }
 
-// WantsCheck reports whether to send an ICE check with a sender report, since the report may not be answered soon enough.
-// A sender of exact reports needs none, and only those show a queue inside it.
+// WantsCheck reports whether to send an ICE check along with a sender report, because the report may not be answered soon enough. A sender
+// of exact reports needs no checks, and a check would not show a queue inside that sender as its reports do.
 func (c *Connection) WantsCheck(now clock.Time) bool {
 	overdue := now.Sub(c.receiverReportAt) > receiverReportGap && now.Sub(c.answeredAt) > checkGap
 	return now.Sub(c.exactAt) > settleTime && (overdue || c.WantsReceiverReport(now))
 }
 
-// Answered takes in the answer to an ICE check. Unlike RTCP, such an answer may be sent after the last frame, and then says nothing
-// about the frames' path. So it counts as a round trip only once a steady frame has followed it: see frame. It may also overtake
-// queued frames, which does no harm to an exact report. So if exact reports are expected, the answer is not used for bounds.
+// Answered takes in the answer to an ICE check. Unlike RTCP, such an answer may be sent after the last frame, and then says nothing about
+// the frames' path. So it counts as a round trip only once a steady frame has followed it: see frame.
+//
+// The answer may also overtake frames that are queued in the sender, which would make the lower bound too late. An exact report has no such
+// fault. So while exact reports are expected, answers to checks are not used for bounds.
 func (c *Connection) Answered(now clock.Time, rtt time.Duration) {
 	c.Heard(now)
 	c.measurePath(rtt)
@@ -80,18 +82,19 @@ func (c *Connection) believed(now clock.Time) bool {
 	return now > c.reportDue && (c.ignored >= ignoredByReceiver || c.ignored >= ignoredReports && !c.mayYetAnswer())
 }
 
-// provenByHandshake reports whether a sender that has completed no other round trip is still as quick as it was just after its handshake.
+// provenByHandshake reports whether the handshake can stand in for a round trip: the sender has completed no other, and its frames are
+// still as quick as those just after the handshake.
 func (c *Connection) provenByHandshake(now clock.Time) bool {
 	return !c.answered && c.answeredAt == 0 && c.ignored >= ignoredReports && now.Sub(c.promptAt) < MaxFrameGap
 }
 
-// mayYetAnswer reports whether a queue could explain why a sender has not answered. Our reports travel with
-// our media, so no queue explains a sender that has reported on the media and has never named a report.
+// mayYetAnswer reports whether a queue could explain why a sender has not answered our sender reports. Those reports travel with our media.
+// So no queue explains a sender that reports on our media and has never echoed a report.
 func (c *Connection) mayYetAnswer() bool {
 	return c.answeredAt != 0 || c.receives && (c.answered || !c.deaf)
 }
 
-// ReportWithoutRTT notes a reception report on our media that names none of our sender reports.
+// ReportWithoutRTT notes a reception report on our media that echoes none of our sender reports.
 func (c *Connection) ReportWithoutRTT() { c.deaf = true }
 
 // RTCP takes in what one datagram held: any sender reports, and a receiver report or nil.
@@ -129,8 +132,8 @@ func (c *Connection) measure(rtt time.Duration) {
 	c.answered = true
 }
 
-// keepEarly remembers a report for a track that has not started. A recent one with a shorter RTT stays instead:
-// it has lowered minRTT, and the track would not converge until another round trip happened to be as quick.
+// keepEarly remembers a sender report for a track that has not started. If the track has a recent report with a shorter RTT, that report is
+// kept instead. It has lowered minRTT, and without it the track would not converge until another round trip happened to be as quick.
 func (c *Connection) keepEarly(r earlyReport) {
 	if c.early[0].SSRC != r.SSRC {
 		c.early[0], c.early[1] = c.early[1], c.early[0]

@@ -7,42 +7,46 @@ import (
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
-// A track's frames may begin to come later while round trips stay quick. Either its timestamps have slipped, or a queue has formed
-// inside its sender. Its bounds take that for a slip, so that the speaker is mixed. But what is on air must hold in both cases.
+// This file estimates how long frames wait inside their sender.
+//
+// If a track's frames begin to arrive later while the RTT stays low, either its RTP timestamps have slipped, or a queue has formed inside
+// the sender. The track's bounds assume a slip, so that the speaker is still mixed. But muted media must stay off the air in both cases. So
+// for that decision the relay assumes a queue, until something proves a slip: see [Connection.Queued].
 // See journal/bugs/a-delay-inside-a-sender-let-a-mute-out.md.
 
 const (
-	// maxQueue is the longest that a sender is taken to keep any media.
+	// maxQueue is the longest that we assume a sender to keep any media.
 	maxQueue = 30 * time.Second
-	// A sender that obeys a mute stops and starts within obeyTime of the changes.
+	// A sender that obeys a mute stops within obeyTime of the mute, and starts within obeyTime of the unmute.
 	obeyTime = time.Second
-	// A longer silence than maxStall is taken for a pause of the source, and no longer queue is suspected without a report.
+	// A silence longer than maxStall is taken for a pause of the source. Without a sender report, we suspect no queue longer than that.
 	maxStall = 3 * time.Second
 )
 
-// A slip is what a track's offset would be if none of its delay were a slip that nothing proves. It outlasts discontinuities.
+// A slip tracks the transit that a track's frames would have with no queue inside the sender. Only a proven slip of the timestamps raises
+// that transit, so any further delay counts as a queue. Unlike the track's offset, it outlasts discontinuities.
 type slip struct {
-	byFrames clock.Time    // the quickest transit, raised by each slip that is believed
+	byFrames clock.Time    // the least transit of any frame, raised by each proven slip
 	transit  clock.Time    // of the last frame
-	queued   time.Duration // likewise
+	queued   time.Duration // how long the last frame seemed to have been queued
 
-	silence  interval      // the last that ended with a late frame, until its slip has been measured
-	stood    time.Duration // what was queued before it
-	shown    time.Duration // what only the last report showed to be queued, before the first silence since
-	resumed  clock.Time    // the silence's end
-	believed bool          // that the timestamps stood still in it
+	silence  interval      // the last silence that ended with a late frame, until its slip has been measured
+	stood    time.Duration // the value of queued before that silence
+	shown    time.Duration // the part of the queue that only the last sender report showed, before the next silence
+	resumed  clock.Time    // the end of that silence
+	believed bool          // we accept that the timestamps stood still in that silence
 
 	byReports  clock.Time // the transit of a frame that is as quick as the sender reports
-	least      clock.Time // the offset if the last report was written as soon as the round trip before it began
+	least      clock.Time // the lower bound on the offset, from the round trip before the last sender report
 	toSender   clock.Time // see track
-	reported   clock.Time // the last report's time on the sender's clock
-	reportedAt clock.Time // its arrival, or 0
+	reported   clock.Time // the last sender report's time, on the sender's clock
+	reportedAt clock.Time // that report's arrival, or 0
 }
 
 // Queued returns for how long a track's frames may wait inside their sender, beyond what their bounds say.
 func (c *Connection) Queued(ssrc uint32) time.Duration {
 	t := c.trackOf(ssrc)
-	// An encoder is not asked for reports, so its next may be seconds away.
+	// We request no sender reports from an encoder, so its next one may be seconds away.
 	if s := &t.slip; s.reportedAt == 0 || c.sendOnly && s.reportedAt < s.resumed {
 		return c.QueuedByFrames(ssrc)
 	}
@@ -59,15 +63,15 @@ func (c *Connection) MostQueued() (most time.Duration) {
 	return most
 }
 
-// QueuedByFrames is [Connection.Queued] if a silence since the last report is judged as in a sender without reports.
+// QueuedByFrames is [Connection.Queued], but judges any silence since the last sender report by the frames alone.
 func (c *Connection) QueuedByFrames(ssrc uint32) time.Duration {
 	t := c.trackOf(ssrc)
 	seen := t.slip.seen(t.offset.hi)
 	return max(seen, min(t.slip.shown+seen, behind(t.offset.hi, t.slip.byReports)))
 }
 
-// NotBefore returns the lower bound that a track's last sender report puts on a capture time, or 0. Unlike [Connection.Queued] it
-// needs no RTT taken off, so a queue in the link does not count twice.
+// NotBefore returns the lower bound that a track's last sender report puts on a packet's capture time, or 0. The caller need not subtract
+// an RTT from it, as it must with [Connection.Queued], so a queue in the link does not count twice.
 func (c *Connection) NotBefore(ssrc uint32, ticks int64) clock.Time {
 	t := c.trackOf(ssrc)
 	if !t.reported || c.sendOnly {
@@ -76,8 +80,11 @@ func (c *Connection) NotBefore(ssrc uint32, ticks int64) clock.Time {
 	return (t.codec.Time(ticks) + t.slip.least).Add(-t.heard.Sub(t.slip.reportedAt).Abs() / driftDivisor)
 }
 
-// Outran reports whether a track's frames are much quicker than its last report allows. That was then written while its sender was
-// behind, and their times on the sender's clock are too late.
+// Exact reports whether a track's last sender report came with a receiver report, and so was written within that round trip.
+func (c *Connection) Exact(ssrc uint32) bool { return c.trackOf(ssrc).exact }
+
+// Outran reports whether a track's frames arrive much sooner than its last sender report allows. That report was then written while the
+// sender was behind, so it gives the frames times on the sender's clock that are too late.
 func (c *Connection) Outran(ssrc uint32) bool {
 	t := c.trackOf(ssrc)
 	return t.converged && t.slip.reportedAt != 0 && t.slip.byReports.Sub(t.offset.hi) > maxJump
@@ -93,7 +100,7 @@ func (c *Connection) SetMuted(now clock.Time, kind rtc.Kind, muted bool) {
 	}
 }
 
-// noteSlip takes in a new frame of a track.
+// noteSlip updates a track's estimate of the queue inside its sender, for a new frame.
 func (c *Connection) noteSlip(now clock.Time, t *track, transit clock.Time) {
 	s, mute := &t.slip, c.mutes[rtc.Video]
 	if t == &c.tracks[rtc.Audio] {
@@ -113,7 +120,8 @@ func (c *Connection) noteSlip(now clock.Time, t *track, transit clock.Time) {
 		}
 		s.silence, s.resumed, s.believed = interval{t.heard, now}, now, s.believed || away || paused
 	}
-	// The link may have stalled too, so only round trips show how much of the delay is the slip.
+	// A silence that coincides with a mute proves a slip. But the link may have stalled too, so we take out the delay that the
+	// latest round trip cannot rule out.
 	if s.believed = s.believed || s.silence.hi != 0 && s.silence.matches(mute); s.believed {
 		inLink := now.Sub(c.probedAt)
 		if c.probedAt >= s.silence.hi {
@@ -127,12 +135,12 @@ func (c *Connection) noteSlip(now clock.Time, t *track, transit clock.Time) {
 	}
 }
 
-// seen returns how much of an offset the frames alone have shown to be a queue.
+// seen returns the queue that the frames alone have shown, given the track's offset.
 func (s *slip) seen(offset clock.Time) time.Duration {
 	return min(behind(offset, s.byFrames), maxStall)
 }
 
-// behind returns by how much a track's offset exceeds a prompt transit, unless that is only jitter.
+// behind returns by how much a track's offset exceeds the transit of a frame that was not queued. It is 0 if that is only jitter.
 func behind(offset, prompt clock.Time) time.Duration {
 	if queued := offset.Sub(prompt); queued > rttJitter {
 		return min(queued, maxQueue)
@@ -152,7 +160,8 @@ func (s *slip) report(written interval, media, toSender clock.Time) {
 		return
 	}
 	since = min(max(0, since), maxQueue)
-	// A report that has waited in the link raises nothing. One that follows a round trip shows a sender's clock that has stood still.
+	// A sender report may itself have waited in the link, so we prefer the transit that the last report predicts. But a report cannot have
+	// been written before the round trip that precedes it, and that bound catches a sender's clock that has stood still.
 	expected := written.hi - media
 	if slipped := toSender.Sub(s.toSender); s.reportedAt != 0 && -maxJump < slipped && slipped < maxQueue {
 		expected = s.byReports.Add(slipped + since/driftDivisor)

@@ -43,7 +43,7 @@ func TestASpeakerDoesNotHangUpOnABacklog(t *testing.T) {
 		if run(room.LongestStall-time.Second, true); s.active == left || left.closed != (stall == 0) {
 			t.Errorf("after a stall of %v, it has moved: %v, and has hung up: %v", stall, s.active != left, left.closed)
 		}
-		if s.loop.take(left, []byte{0x80, 0, 20: 0}); slices.ContainsFunc(s.loop.wheel[:], func(p []passage) bool { return p != nil }) {
+		if s.loop.take(left, []byte{0x80, 0, 20: 0}); s.incoming.first() != never {
 			t.Errorf("after a stall of %v, it takes media from the relay that it has left", stall)
 		}
 		if run(2*time.Second, true); !left.closed {

@@ -1,6 +1,6 @@
 // Package speaker is a synthetic speaker: a client that sends and receives
 // synthetic media over the same encrypted WebRTC as a browser, and moves between
-// a room's two relays on its own. docs/speakers.md describes that wire.
+// a room's two relays on its own. docs/guides/speakers.md describes that wire.
 // An edge uses one to send an RTMP encoder's real media (encoder.go).
 //
 // Thousands of speakers share a loop. Each connection has an address and port
@@ -22,11 +22,12 @@ import (
 
 // Config describes one speaker. Its seat is taken, and given up, by the caller.
 type Config struct {
-	Control []string // the control nodes' URLs
-	Token   string
-	Room    room.ID
-	Speaker room.Speaker
-	Profile feed.Profile
+	Control  []string // the control nodes' URLs
+	Fallback []string // to ask if none of those answers
+	Token    string
+	Room     room.ID
+	Speaker  room.Speaker
+	Profile  feed.Profile
 
 	// Site is where to connect. By default it is the one that answers first.
 	Site string

@@ -50,15 +50,21 @@ type connection struct {
 
 // ends is the part of a connection that every datagram needs.
 type ends struct {
-	speaker  *speaker
-	up, down linkPath
-	stock    *stockState // nil for the app
-	bound    bool        // once the relay has answered the offer
-	lingers  bool        // it is open only for its backlog, and takes no media
-	port     int         // among the loop's
-	cipher   *rtc.Cipher // nil until the handshake is done
+	outlet
+	feedbackAt clock.Time // the turn in which it next has something to NACK or to report
+	speaker    *speaker
+	up, down   linkPath
+	stock      *stockState // nil for the app
+	lingers    bool        // it is open only for its backlog, and takes no media
+	cipher     *rtc.Cipher // nil until the handshake is done
 	// heard is when anything authentic last came, and fed when SRTP or SRTCP did.
 	heard, fed clock.Time
+}
+
+// An outlet is the part that a datagram needs as it leaves the link for the relay.
+type outlet struct {
+	bound      bool // once the relay has answered the offer
+	port       int  // among the loop's
 	deliveries []finishedDelivery
 }
 
@@ -83,7 +89,7 @@ type failoverState struct {
 func newConnection(s *speaker, assignment room.Assignment, offerAt clock.Time) *connection {
 	up, down := s.Link.Paths()
 	c := &connection{
-		ends:          ends{speaker: s, up: linkPath{up, prefetch.Behind(up)}, down: linkPath{down, prefetch.Behind(down)}},
+		ends:          ends{speaker: s, feedbackAt: never, up: linkPath{up, prefetch.Behind(up)}, down: linkPath{down, prefetch.Behind(down)}},
 		failoverState: failoverState{assignment: assignment, offerAt: offerAt},
 		backoff:       minBackoff, uplink: newUplink(s.random),
 	}

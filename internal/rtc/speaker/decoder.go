@@ -57,15 +57,15 @@ func (d *decoder) add(now clock.Time, packet *packet, play func(synthetic.Shot))
 		}
 	}
 	whole := p.whole()
-	if whole && !d.decodable(*p) {
+	if whole && !d.decodable(p) {
 		waiting = p.shot.FrameTag
 	}
-	for more := whole; more; {
-		i := slices.IndexFunc(d.pending, d.decodable)
-		if more = i >= 0; more {
-			d.decoded.add(d.pending[i].shot.FrameTag)
-			play(d.pending[i].shot)
-			d.pending, d.stuckSince = slices.Delete(d.pending, i, i+1), 0
+	// Each frame that is played may make any of the others decodable.
+	for i := 0; whole && i < len(d.pending); i++ {
+		if p := &d.pending[i]; d.decodable(p) {
+			d.decoded.add(p.shot.FrameTag)
+			play(p.shot)
+			d.pending, d.stuckSince, i = slices.Delete(d.pending, i, i+1), 0, -1
 		}
 	}
 	return waiting
@@ -84,7 +84,7 @@ func (d *decoder) frameAt(now clock.Time, rtpTime uint32) *pendingFrame {
 	return &d.pending[len(d.pending)-1]
 }
 
-func (d *decoder) decodable(p pendingFrame) bool {
+func (d *decoder) decodable(p *pendingFrame) bool {
 	return p.whole() && (p.shot.Key || d.decoded.has(p.shot.Source, p.shot.Index-1))
 }
 

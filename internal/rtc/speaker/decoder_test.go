@@ -13,6 +13,11 @@ import (
 
 const epoch = clock.Time(1e18)
 
+func readPacket(profile feed.Profile, kind rtc.Kind, from rtc.Packet) (p packet) {
+	p.read(profile, kind, &from)
+	return p
+}
+
 // film returns the packets of a keyframe, three delta frames and another keyframe.
 func film() (frames [5][]packet) {
 	camera, seq := synthetic.NewCamera(feed.Standard, 1), rtc.Seq(0)

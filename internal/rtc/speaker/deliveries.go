@@ -32,7 +32,7 @@ func (s *speaker) sent(f Frame, captured clock.Time) {
 	l := s.loop
 	s.Observer.Sent(f, l.wallAt(captured), l.wall)
 	if s.Traced && !l.fate.lost {
-		l.launch(passage{conn: s.active, way: delivered, delivery: delivery{f.Kind, f.Number, int32(s.active.port)}}, l.fate.delay)
+		l.launch(passage{conn: s.active, delivery: delivery{f.Kind, f.Number, int32(s.active.port)}}, l.fate.delay)
 	}
 }
 

@@ -43,6 +43,16 @@ func (d *dues) first() clock.Time {
 	return min(d.feedback, max(first, d.quiet))
 }
 
+// setDue notes when a track next has something to NACK.
+func (c *connection) setDue(t *track, due clock.Time) {
+	if at := &c.downlink.dues.at[t.index]; *at != due {
+		*at = due
+		c.planFeedback()
+	}
+}
+
+func (c *connection) planFeedback() { c.feedbackAt = c.speaker.loop.turnAt(c.downlink.dues.first()) }
+
 // A track is one kind of one slot.
 type track struct {
 	index, slot int
@@ -72,28 +82,30 @@ type packet struct {
 	shot synthetic.Shot
 }
 
-// readPacket gives an audio packet no frame tag unless all its samples are intact, so a damaged one is never played.
-func readPacket(profile feed.Profile, kind rtc.Kind, p rtc.Packet) packet {
-	read := packet{Header: p.Header, size: uint16(len(p.Payload)), padding: uint16(p.Padding)}
+// read gives an audio packet no frame tag unless all its samples are intact, so a damaged one is never played.
+func (p *packet) read(profile feed.Profile, kind rtc.Kind, from *rtc.Packet) {
+	p.Header, p.size, p.padding = from.Header, uint16(len(from.Payload)), uint16(from.Padding)
 	if kind == rtc.Video {
-		read.shot, read.sum = synthetic.ReadPayload(p.Payload)
-	} else if frameTag, ok := synthetic.ReadSound(p.Payload); ok && synthetic.IntactSound(profile, frameTag, p.Payload) {
-		read.shot.FrameTag = frameTag
+		p.shot, p.sum = synthetic.ReadPayload(from.Payload)
+	} else if frameTag, ok := synthetic.ReadSound(from.Payload); ok && synthetic.IntactSound(profile, frameTag, from.Payload) {
+		p.shot.FrameTag = frameTag
+	} else {
+		p.shot.Source = 0
 	}
-	return read
 }
 
 // openMedia returns no track for a datagram that is not authentic.
-func (c *connection) openMedia(datagram []byte) (*track, packet) {
+func (c *connection) openMedia(datagram []byte, into *packet) *track {
 	if c.cipher == nil {
-		return nil, packet{}
+		return nil
 	}
 	p, authentic := c.cipher.OpenRTP(datagram)
 	slot, kind, ok := rtc.SlotOf(p.SSRC)
 	if !authentic || !ok {
-		return nil, packet{}
+		return nil
 	}
-	return c.track(slot, kind), readPacket(c.speaker.Profile, kind, p)
+	into.read(c.speaker.profile, kind, &p)
+	return c.track(slot, kind)
 }
 
 func (c *connection) receiveMedia(now clock.Time, t *track, p *packet) {
@@ -107,8 +119,7 @@ func (c *connection) receiveMedia(now clock.Time, t *track, p *packet) {
 		s.down.Media += int(p.size)
 	}
 	s.down.Padding += int(p.padding)
-	c.downlink.dues.at[t.index] = t.receiver.Due()
-	s.loop.repairs[c.port] = c.downlink.dues.first()
+	c.setDue(t, t.receiver.Due())
 }
 
 func (c *connection) noteReport(now clock.Time, m rtc.Message) {
@@ -188,5 +199,5 @@ func (c *connection) sendFeedback(now clock.Time) {
 			d.dues.quiet = now.Add(nackSpacing)
 		}
 	}
-	l.repairs[c.port] = d.dues.first()
+	c.planFeedback()
 }

@@ -60,8 +60,7 @@ func (c *connection) receiveReal(now clock.Time, datagram []byte) {
 		}
 		t.frames.add(now, p)
 	})
-	c.downlink.dues.at[t.index] = t.receiver.Due()
-	s.loop.repairs[c.port] = c.downlink.dues.first()
+	c.setDue(t, t.receiver.Due())
 }
 
 // listen hands the listener the frames that are ready, and asks for the keyframes that are needed.

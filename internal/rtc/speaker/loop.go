@@ -39,63 +39,49 @@ type loop struct {
 	stop     <-chan struct{}
 	stopped  chan struct{}
 	load     int
+	period   time.Duration // between turns
 
 	// now and wall are the same moment.
 	now        clock.Time
 	wall, born time.Time
 
 	speakers []*speaker
-	wakes    []clock.Time // when each speaker is next to be stepped
+	wakes    []clock.Time // when each speaker is next to be visited
 
-	ports   *ports
-	repairs []clock.Time // when the connection at each port next has something to NACK
+	ports *ports
 
 	wheel   [wheelSize][]passage
 	turned  int64 // the last tick whose passages have been delivered
 	slots   spares[passage]
-	buffers spares[byte]
+	buffers buffers
 
 	// These are scratch space.
 	woken         []*speaker
-	repairing     []*connection
 	leaving       [][]byte // the buffers of what awaits the flush
 	sealed, plain []byte
 	missing       []rtc.Seq
 	receptions    []rtc.Reception
+	opened        packet
 	fate          fate // of the frame that is being sent
 }
 
-// A passage is a datagram on its way through a link.
+// A passage is a datagram on its way through a link to a relay.
 type passage struct {
 	conn *connection
 	tick int64
-	way  way
 	data []byte
-	// These stand in for data if the way is inboundMedia.
-	track  *track
-	packet packet
-	// delivery stands in for it if the way is delivered.
+	// delivery stands in for data if that is nil.
 	delivery delivery
 }
 
-type way uint8
-
-const (
-	outbound way = iota
-	inbound
-	inboundMedia
-	inboundStock // RTP for a stock speaker, with data and track
-	delivered
-)
-
-func newLoop(identity *rtc.Identity, spare netip.Prefix, stop <-chan struct{}) (*loop, error) {
+func newLoop(identity *rtc.Identity, spare netip.Prefix, period time.Duration, stop <-chan struct{}) (*loop, error) {
 	ports, err := newPorts(spare)
 	if err != nil {
 		return nil, err
 	}
 	l := &loop{
 		identity: identity, inbox: make(chan func(), inboxSize), stop: stop, stopped: make(chan struct{}),
-		born: time.Now(), ports: ports,
+		born: time.Now(), period: period, ports: ports,
 	}
 	l.readClock()
 	l.turned = int64(l.now) / int64(tick)
@@ -105,6 +91,24 @@ func newLoop(identity *rtc.Identity, spare netip.Prefix, stop <-chan struct{}) (
 func (l *loop) readClock() {
 	age := time.Since(l.born)
 	l.now, l.wall = clock.At(l.born).Add(age), l.born.Add(age)
+}
+
+func (l *loop) setClock(t clock.Time) {
+	if t != l.now {
+		l.now, l.wall = t, l.wallAt(t)
+	}
+}
+
+// turnAt rounds a time up to the loop's period, as waiting for a turn would.
+func (l *loop) turnAt(t clock.Time) clock.Time {
+	if t == never {
+		return never
+	}
+	if l.period <= tick { // A constant spares the division.
+		return (t + clock.Time(tick) - 1) / clock.Time(tick) * clock.Time(tick)
+	}
+	period := clock.Time(l.period)
+	return (t + period - 1) / period * period
 }
 
 func (l *loop) wallAt(t clock.Time) time.Time { return l.wall.Add(t.Sub(l.now)) }
@@ -129,8 +133,8 @@ func (l *loop) call(f func()) bool {
 	}
 }
 
-func (l *loop) run(period time.Duration) {
-	ticker := time.NewTicker(period)
+func (l *loop) run() {
+	ticker := time.NewTicker(l.period)
 	defer ticker.Stop()
 	for {
 		select {
@@ -168,18 +172,6 @@ func (l *loop) turn() {
 		l.deliver()
 	}
 	l.flush()
-	l.repairing = l.repairing[:0]
-	for n, due := range l.repairs {
-		if due <= l.now {
-			l.repairing = append(l.repairing, l.ports.all[n].conn)
-		}
-	}
-	for conns := range slices.Chunk(l.repairing, warmEvery) {
-		warmFeedback(conns, l.now)
-		for _, c := range conns {
-			c.sendFeedback(l.now)
-		}
-	}
 	l.woken = l.woken[:0]
 	for i, wake := range l.wakes {
 		if wake <= l.now {
@@ -187,32 +179,10 @@ func (l *loop) turn() {
 		}
 	}
 	for speakers := range slices.Chunk(l.woken, warmEvery) {
-		warmSpeakers(speakers)
+		warmSpeakers(speakers, l.now)
 		for _, s := range speakers {
 			l.readClock()
-			l.wakes[s.index] = s.step(l.now)
-		}
-	}
-}
-
-// take puts a datagram from the relay on the connection's link. The app's media is opened now, while it and the keys
-// are in the cache, and only what it says travels on. A stock speaker needs the bytes, to decode RED and FEC.
-func (l *loop) take(c *connection, datagram []byte) {
-	if c.lingers && rtc.Classify(datagram) == rtc.RTP {
-		return
-	}
-	delays, n := c.down.Pass(l.wall, len(datagram))
-	if rtc.Classify(datagram) != rtc.RTP || c.speaker.client == &listeningClient {
-		for _, delay := range delays[:n] {
-			l.launch(passage{conn: c, way: inbound, data: l.keep(datagram)}, delay)
-		}
-	} else if c.stock != nil {
-		for _, delay := range delays[:n] {
-			l.launch(passage{conn: c, way: inboundStock, data: l.keep(datagram), track: c.trackOf(datagram)}, delay)
-		}
-	} else if t, p := c.openMedia(datagram); t != nil {
-		for _, delay := range delays[:n] {
-			l.launch(passage{conn: c, way: inboundMedia, track: t, packet: p}, delay)
+			l.wakes[s.index] = s.visit()
 		}
 	}
 }
@@ -222,7 +192,7 @@ func (l *loop) send(c *connection, datagram []byte) {
 	delays, n := c.up.Pass(l.wall, len(datagram))
 	l.fate = fate{max(l.fate.delay, delays[0]), l.fate.lost || n == 0}
 	for _, delay := range delays[:n] {
-		l.launch(passage{conn: c, way: outbound, data: l.keep(datagram)}, delay)
+		l.launch(passage{conn: c, data: l.keep(datagram)}, delay)
 	}
 }
 
@@ -238,7 +208,9 @@ func (l *loop) sendLast(c *connection, datagrams [][]byte) {
 }
 
 // keep returns a copy that lasts until its passage ends.
-func (l *loop) keep(datagram []byte) []byte { return append(l.buffers.take(), datagram...) }
+func (l *loop) keep(datagram []byte) []byte {
+	return append(l.buffers.take(len(datagram)), datagram...)
+}
 
 func (l *loop) launch(p passage, delay time.Duration) {
 	p.tick = max(l.turned+1, int64(l.now.Add(delay+tick-1))/int64(tick))
@@ -268,17 +240,11 @@ func (l *loop) deliver() {
 			l.queue(*p)
 			p.data = nil
 		case !p.conn.bound:
-		case p.way == outbound:
+		case p.data != nil:
 			l.ports.send(p.conn.port, p.data)
 			l.leaving, p.data = append(l.leaving, p.data), nil
-		case p.way == delivered:
-			p.conn.delivered(l.now, p.delivery)
-		case p.way == inbound:
-			p.conn.receive(l.now, p.data)
-		case p.way == inboundStock:
-			p.conn.receiveStock(l.now, p.track, p.data)
 		default:
-			p.conn.receiveMedia(l.now, p.track, &p.packet)
+			p.conn.delivered(l.now, p.delivery)
 		}
 	}
 	for i := range passages {
@@ -299,23 +265,6 @@ func (l *loop) flush() {
 	l.leaving = l.leaving[:0]
 }
 
-// spares is memory for reuse. The last given is the first taken, as it is the
-// likeliest to be in the cache.
-type spares[T any] [][]T
-
-func (s *spares[T]) give(spare []T) {
-	if spare != nil {
-		*s = append(*s, spare[:0])
-	}
-}
-
-func (s *spares[T]) take() (spare []T) {
-	if last := len(*s) - 1; last >= 0 {
-		spare, *s = (*s)[last], (*s)[:last]
-	}
-	return spare
-}
-
 func (l *loop) add(s *speaker) {
 	s.index = len(l.speakers)
 	l.speakers, l.wakes = append(l.speakers, s), append(l.wakes, never)
@@ -323,6 +272,7 @@ func (l *loop) add(s *speaker) {
 }
 
 func (l *loop) remove(s *speaker) {
+	s.catchUp()
 	last := len(l.speakers) - 1
 	l.speakers[last].index = s.index
 	l.speakers[s.index], l.wakes[s.index] = l.speakers[last], l.wakes[last]
@@ -331,16 +281,13 @@ func (l *loop) remove(s *speaker) {
 }
 
 // wake has s look at its chores in this tick.
-func (l *loop) wake(s *speaker) { l.wakes[s.index] = l.now }
+func (l *loop) wake(s *speaker) { s.stepAt, l.wakes[s.index] = l.now, l.now }
 
 // open gives a connection a fresh port. A stock speaker's has a socket to itself, and so has one whose link rebinds,
 // as it is then the UDP port that must change.
 func (l *loop) open(c *connection) error {
 	_, rebinds := c.speaker.Link.NextRebind(l.wall)
 	n, err := l.ports.open(c, c.relay.Addr, rebinds || c.stock != nil)
-	for len(l.repairs) <= n {
-		l.repairs = append(l.repairs, never)
-	}
 	if err != nil {
 		return err
 	}
@@ -349,7 +296,7 @@ func (l *loop) open(c *connection) error {
 		c.up, c.down = linkPath{up, prefetch.Behind(up)}, linkPath{down, prefetch.Behind(down)}
 	}
 	l.shut(c)
-	c.bound, c.port, l.repairs[n] = true, n, c.downlink.dues.first()
+	c.bound, c.port = true, n
 	return nil
 }
 
@@ -357,6 +304,6 @@ func (l *loop) open(c *connection) error {
 func (l *loop) shut(c *connection) {
 	if c.bound {
 		l.ports.shut(c.port)
-		c.bound, l.repairs[c.port] = false, never
+		c.bound = false
 	}
 }

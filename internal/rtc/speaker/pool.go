@@ -54,13 +54,13 @@ func NewPoolAt(spare netip.Prefix, profile feed.Profile, speakers int) (*Pool, e
 	p := &Pool{stop: make(chan struct{})}
 	pace := paces[profile]
 	for range min(1+speakers/pace.speakers, runtime.GOMAXPROCS(0)) {
-		l, err := newLoop(identity, spare, p.stop)
+		l, err := newLoop(identity, spare, pace.period, p.stop)
 		if err != nil {
 			p.Close()
 			return nil, err
 		}
 		p.loops = append(p.loops, l)
-		p.ended.Go(func() { l.run(pace.period) })
+		p.ended.Go(l.run)
 	}
 	return p, nil
 }

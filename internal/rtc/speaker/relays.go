@@ -76,6 +76,7 @@ func (s *speaker) chooseRelay(now clock.Time) (next clock.Time) {
 	giveUpAt := outOfReachAt(primary, standby)
 	switch {
 	case s.awaitsKeyframe(now):
+	case s.seats.Ended && s.active != nil && s.placed(s.active): // The relay of an ended room falls silent, and has not failed.
 	case s.mayTake(primary, now) && (stranded || primary.trusted()):
 		s.move(now, primary)
 	case s.mayTake(standby, now) && stranded && (giveUpAt <= now || !s.premature(standby, now)):

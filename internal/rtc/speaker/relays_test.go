@@ -33,13 +33,13 @@ func choices(world func(t time.Duration) (reachable, primary string)) string {
 }
 
 func choicesOf(stock bool, world func(t time.Duration) (reachable, primary string)) string {
-	return choicesWith(stock, nil, world)
+	return choicesWith(stock, nil, func(_ *speaker, t time.Duration) (string, string) { return world(t) })
 }
 
 func TestAnEncodersPlannedMoveWaitsForItsKeyframe(t *testing.T) {
 	for reachable, want := range map[string]string{"ab": "a at 0s, b at 2.5s", "b": "a at 0s, b at 1.3s"} {
 		e := new(Encoder)
-		got := choicesWith(false, e, func(t time.Duration) (string, string) {
+		got := choicesWith(false, e, func(_ *speaker, t time.Duration) (string, string) {
 			if t <= time.Second {
 				return "ab", "a"
 			}
@@ -52,7 +52,22 @@ func TestAnEncodersPlannedMoveWaitsForItsKeyframe(t *testing.T) {
 	}
 }
 
-func choicesWith(stock bool, encoder *Encoder, world func(t time.Duration) (reachable, primary string)) string {
+// Its first packets at the standby would have no date, and a muted speaker's would go to the quarantine.
+func TestASpeakerWhoKnowsOfTheRoomsEndDoesNotLeaveARelayThatFallsSilent(t *testing.T) {
+	for ended, want := range map[bool]string{false: "a at 0s, b at 3.3s", true: "a at 0s"} {
+		got := choicesWith(false, nil, func(s *speaker, t time.Duration) (string, string) {
+			if s.seats.Ended = ended && t > time.Second; t > time.Second+room.MoveTime {
+				return "b", "a"
+			}
+			return "ab", "a"
+		})
+		if got != want {
+			t.Errorf("in a room that has ended: %v, it moves to %s, want %s", ended, got, want)
+		}
+	}
+}
+
+func choicesWith(stock bool, encoder *Encoder, world func(s *speaker, t time.Duration) (reachable, primary string)) string {
 	var m moves
 	l := &loop{wakes: []clock.Time{never}}
 	s := newSpeaker(context.Background(), nil, l, Config{
@@ -60,7 +75,7 @@ func choicesWith(stock bool, encoder *Encoder, world func(t time.Duration) (reac
 	})
 	for t := time.Duration(0); t < 8*time.Second; t += 10 * ms {
 		l.now, l.wall = epoch.Add(t), epoch.Add(t).UTC()
-		reachable, primary := world(t)
+		reachable, primary := world(s, t)
 		s.place(l.now, api.Relays{Primary: room.Assignment{Node: primary}, Standby: room.Assignment{Node: strings.Trim("ab", primary)}})
 		for _, c := range s.conns {
 			c.handshake, c.cipher = new(rtc.Handshake), new(rtc.Cipher)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -41,8 +42,8 @@ type speaker struct {
 
 // A listener is the part of a speaker that each packet from a relay needs.
 type listener struct {
+	intake
 	loop     *loop
-	client   *client
 	observer Observer
 	warmer   Warmer                      // the observer, if it is one
 	active   *connection                 // where media goes; nil until one is ready
@@ -51,13 +52,24 @@ type listener struct {
 	down     Traffic
 
 	videoMuted []room.Speaker // as in seats
+
+	conns []*connection
+	// The speaker has taken all that came before caughtUpTo. Its next step is at stepAt.
+	caughtUpTo, stepAt clock.Time
+}
+
+// An intake is the part that each datagram from a relay needs as it enters the link.
+type intake struct {
+	index     int // in the loop's lists
+	client    *client
+	profile   feed.Profile
+	incoming  incomingQueue
+	lookahead time.Duration
 }
 
 // A sender is the part that each step needs.
 type sender struct {
-	index  int // in the loop's lists
 	relays api.Relays
-	conns  []*connection
 	// movedAt is when active was chosen.
 	movedAt, rebindAt, countAt clock.Time
 	stalledAt                  clock.Time // when active was last found silent
@@ -70,6 +82,8 @@ func newSpeaker(ctx context.Context, end context.CancelCauseFunc, l *loop, cfg C
 		Config: cfg, ctx: ctx, end: end, listener: listener{loop: l, observer: cfg.Observer, sources: Source(cfg.Room, room.Nobody)},
 		random: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Speaker))),
 	}
+	s.profile, s.lookahead = cfg.Profile, lookaheadOf(cfg)
+	s.incoming.urgentAt, s.stepAt = never, never
 	s.warmer, _ = cfg.Observer.(Warmer)
 	if s.client = &app; cfg.Stock {
 		s.client = &stock
@@ -78,7 +92,7 @@ func newSpeaker(ctx context.Context, end context.CancelCauseFunc, l *loop, cfg C
 	} else if cfg.Encoder != nil {
 		s.client = &encoderClient
 	}
-	s.control = api.NewClient(cfg.Control, cfg.Token, cmp.Or(cfg.HTTP, newSignaling(s))).ViaAny(s.random.IntN)
+	s.control = api.NewClient(cfg.Control, cfg.Token, cmp.Or(cfg.HTTP, newSignaling(s))).ViaAny(s.random.IntN).WithFallback(cfg.Fallback)
 	s.studio = newStudio(cfg, s.random.Uint64())
 	return s
 }
@@ -87,6 +101,7 @@ func newSpeaker(ctx context.Context, end context.CancelCauseFunc, l *loop, cfg C
 func (s *speaker) post(f func()) {
 	s.loop.post(func() {
 		if !s.closed {
+			s.catchUp()
 			f()
 			s.loop.wake(s)
 		}
@@ -113,6 +128,15 @@ func (s *speaker) close() {
 		c.close()
 	}
 	s.closed = true
+}
+
+// visit does all that is due, and returns when to visit next.
+func (s *speaker) visit() clock.Time {
+	next := s.catchUp()
+	if s.stepAt <= s.loop.now {
+		s.stepAt = s.step(s.loop.now)
+	}
+	return min(s.stepAt, s.catchUpBy(next))
 }
 
 // step does all that is due but repair, and returns when something next is.

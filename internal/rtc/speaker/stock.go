@@ -93,7 +93,7 @@ func (c *connection) trackOf(datagram []byte) *track {
 
 // receiveStock takes an RTP datagram that has crossed the link: media, RED, RTX, FEC or padding.
 func (c *connection) receiveStock(now clock.Time, t *track, datagram []byte) {
-	if t == nil || c.cipher == nil {
+	if c.cipher == nil {
 		return
 	}
 	s, d, kind := c.speaker, &c.downlink, t.kind
@@ -105,6 +105,7 @@ func (c *connection) receiveStock(now clock.Time, t *track, datagram []byte) {
 	c.stock.arrivals.Record(now, p, rtc.StockFormats.SlotTransportCC[kind])
 	if d.dues.feedback == never {
 		d.dues.feedback = now.Add(feedbackInterval - now.Sub(s.movedAt)%feedbackInterval)
+		c.planFeedback()
 	}
 
 	media := 0
@@ -115,8 +116,8 @@ func (c *connection) receiveStock(now clock.Time, t *track, datagram []byte) {
 			media = len(q.Payload)
 		}
 		t.nacks.arrived(now, q.Seq)
-		read := readPacket(s.Profile, kind, q)
-		c.decode(now, t, &read)
+		s.loop.opened.read(s.profile, kind, &q)
+		c.decode(now, t, &s.loop.opened)
 	})
 	switch {
 	case repair || !original:
@@ -132,8 +133,7 @@ func (c *connection) receiveStock(now clock.Time, t *track, datagram []byte) {
 	s.down.Media += media
 	s.down.Repair += len(p.Payload) - media
 	s.down.Padding += p.Padding
-	d.dues.at[t.index] = t.nacks.due(c.rtt)
-	s.loop.repairs[c.port] = d.dues.first()
+	c.setDue(t, t.nacks.due(c.rtt))
 }
 
 // sendTransportFeedback reports the packets that have arrived since the last report.

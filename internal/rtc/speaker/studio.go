@@ -25,6 +25,7 @@ type studio struct {
 	frameRate  time.Duration
 	packetTime time.Duration
 	audio      []byte
+	videoAt    clock.Time // when the next frame is due
 	keyAt      clock.Time // the first frame from then on is a keyframe
 
 	// The speaker's clock read began+offset at began, and runs speed times too fast.
@@ -100,6 +101,7 @@ func (s *speaker) captureVideo(now clock.Time) clock.Time {
 		age := st.videos * time.Second / st.frameRate
 		captured := st.trueTime(age)
 		if captured > now {
+			st.videoAt = captured
 			return captured
 		}
 		if captured >= st.keyAt {

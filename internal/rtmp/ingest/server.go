@@ -1,4 +1,4 @@
-// Package ingest seats encoders that speak RTMP. It runs in every edge (docs/rtmp.md).
+// Package ingest seats encoders that speak RTMP. It runs in every edge (docs/guides/rtmp.md).
 //
 // For each encoder it acts as an ordinary client of the cell: it joins through the API, and sends WebRTC to the room's relays.
 // So kicks, mutes and the move to a standby need nothing of their own. H.264 is passed on as it is, and a

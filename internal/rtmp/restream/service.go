@@ -1,4 +1,4 @@
-// Package restream sends rooms' feeds to RTMP servers. It runs in every edge (docs/rtmp.md).
+// Package restream sends rooms' feeds to RTMP servers. It runs in every edge (docs/guides/rtmp.md).
 //
 // It sends only committed parts, so it obeys every kick, and any edge can go on where another has died. Each destination
 // has a record in the ledger, which names its sender. An edge takes one that has none by a compare-and-swap.

@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"kiteline.dev/kiteline/internal/sys/poll"
 )
 
 const (
@@ -46,25 +48,61 @@ func Listen(addr string) (net.Listener, error) {
 	return Process().Limit(l.(*net.TCPListener)), nil
 }
 
+// ListenPolled is like Listen, but each connection is a [poll.Conn] where the system has those.
+func ListenPolled(addr string) (net.Listener, error) {
+	l, err := poll.Listen(addr)
+	if err != nil {
+		return nil, err
+	}
+	return listener{l, Process()}, nil
+}
+
 // Limit returns a listener that yields a [*Conn] with a slot in p for each connection to l.
 func (p *Pool) Limit(l *net.TCPListener) net.Listener { return listener{l, p} }
 
 type listener struct {
-	*net.TCPListener
+	net.Listener
 	pool *Pool
 }
 
 func (l listener) Accept() (net.Conn, error) {
-	tcp, err := l.AcceptTCP()
+	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	remote, _ := tcp.RemoteAddr().(*net.TCPAddr)
+	if polled, ok := conn.(poll.Conn); ok {
+		return &polledConn{polled, l.admit(polled)}, nil
+	}
+	tcp := conn.(*net.TCPConn)
+	return &Conn{tcp, l.admit(tcp)}, nil
+}
+
+type resettable interface {
+	net.Conn
+	SetLinger(seconds int) error
+}
+
+func (l listener) admit(conn resettable) *Slot {
+	remote, _ := conn.RemoteAddr().(*net.TCPAddr)
 	source := Source{Network(remote.AddrPort().Addr()), l.Addr().(*net.TCPAddr).AddrPort().Port()}
-	return &Conn{tcp, l.pool.Admit(source, func() {
-		_ = tcp.SetLinger(0) // A reset also frees whatever the kernel has queued for the client.
-		_ = tcp.Close()
-	})}, nil
+	return l.pool.Admit(source, func() {
+		_ = conn.SetLinger(0) // A reset also frees whatever the kernel has queued for the client.
+		_ = conn.Close()
+	})
+}
+
+// A polledConn is to a [poll.Conn] what a [Conn] is to a TCP connection.
+type polledConn struct {
+	poll.Conn
+	slot *Slot
+}
+
+// NetConn returns the connection underneath.
+func (c *polledConn) NetConn() net.Conn { return c.Conn }
+
+func (c *polledConn) Close() error {
+	c.slot.Release()
+	return c.Conn.Close()
 }
 
 // A Conn is a TCP connection that is reset if its slot is evicted. Its server reports
@@ -89,6 +127,8 @@ func SlotOf(conn net.Conn) *Slot {
 		switch c := conn.(type) {
 		case *Conn:
 			return c.Slot
+		case *polledConn:
+			return c.slot
 		case interface{ NetConn() net.Conn }:
 			conn = c.NetConn()
 		default:

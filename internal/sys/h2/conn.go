@@ -1,7 +1,7 @@
 // Package h2 serves HTTP/2 to clients that only download. It stands in for net/http's
 // server on an edge, which takes far more CPU for a feed's bytes (journal/edge-http2.md).
 //
-// Frames and HPACK are x/net's. What is ours is who writes: a handler writes its own frames to the
+// Frames and the decoding of HPACK are x/net's. What is ours is who writes: a handler writes its own frames to the
 // socket, several to a system call, where net/http hands each to two other goroutines. So nothing is queued.
 // A client that does not read blocks its own handlers, and then the reading of its requests, until a timeout.
 //
@@ -233,8 +233,6 @@ func (c *conn) settle(f *http2.SettingsFrame) error {
 			switch err := s.Valid(); {
 			case err != nil:
 				return err
-			case s.ID == http2.SettingHeaderTableSize:
-				c.out.encoder.SetMaxDynamicTableSize(s.Val)
 			case s.ID == http2.SettingInitialWindowSize:
 				c.resize(int64(s.Val))
 			}

@@ -1,7 +1,6 @@
 package h2
 
 import (
-	"bytes"
 	"io"
 	"net"
 	"sync"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sys/unix"
 
 	"kiteline.dev/kiteline/internal/sys/cork"
@@ -36,14 +34,12 @@ type output struct {
 	timeout time.Duration
 	turn    chan struct{}
 
-	encoder *hpack.Encoder
-	block   bytes.Buffer // what the encoder has written
-	wary    int          // how many more batches have only one frame
+	greeted bool // a header block has been sent
+	wary    int  // how many more batches have only one frame
 }
 
 func newOutput(socket net.Conn, timeout time.Duration) *output {
 	o := &output{socket: socket, cork: cork.Beneath(socket), timeout: timeout, turn: make(chan struct{}, 1)}
-	o.encoder = hpack.NewEncoder(&o.block)
 	o.limitUnsent(mostUnsent)
 	return o
 }
@@ -82,13 +78,14 @@ func (o *output) batchSize() int {
 func (o *output) control(write func(*http2.Framer) error) error {
 	o.turn <- struct{}{}
 	defer func() { <-o.turn }()
-	return o.batch(write)
+	return o.batch(func(f *framer) error { return write(f.Framer) })
 }
 
 // A Framer keeps a buffer as large as its largest frame, so connections borrow one for each batch.
 type framer struct {
 	*http2.Framer
 	io.Writer
+	block []byte // for a response's headers
 }
 
 var framers = sync.Pool{New: func() any {
@@ -98,7 +95,7 @@ var framers = sync.Pool{New: func() any {
 }}
 
 // batch sends some frames together. The caller has the turn. If the socket fails, the connection is closed.
-func (o *output) batch(write func(*http2.Framer) error) error {
+func (o *output) batch(write func(*framer) error) error {
 	f, began := framers.Get().(*framer), time.Now()
 	f.Writer = o.socket
 	_ = o.socket.SetWriteDeadline(began.Add(o.timeout)) // If it is closed, the write says so.
@@ -106,7 +103,7 @@ func (o *output) batch(write func(*http2.Framer) error) error {
 	if o.wary > 0 { // One frame gains nothing by a buffer, and this client would keep it for long.
 		corked = nil
 	}
-	err := corked.Batch(func() error { return write(f.Framer) })
+	err := corked.Batch(func() error { return write(f) })
 	f.Writer = nil
 	framers.Put(f)
 

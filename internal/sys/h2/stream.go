@@ -15,7 +15,8 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
+
+	"kiteline.dev/kiteline/internal/sys/stack"
 )
 
 var errReset = errors.New("the stream has been reset")
@@ -73,6 +74,7 @@ type stream struct {
 }
 
 func (s *stream) run(r *http.Request) {
+	stack.Grow()
 	defer s.conn.forget(s)
 	defer func() {
 		if p := recover(); p != nil && p != http.ErrAbortHandler && s.conn.server.ErrorLog != nil { //nolint:errorlint // as net/http does
@@ -171,7 +173,7 @@ func (s *stream) send(data []byte, last bool) error {
 		err := context.Cause(s.ctx)
 		if err == nil {
 			n, widened = s.conn.take(s, min(len(data), out.batchSize()))
-			err = out.batch(func(f *http2.Framer) error { return s.writeFrames(f, data[:n], last && n == len(data)) })
+			err = out.batch(func(f *framer) error { return s.writeFrames(f, data[:n], last && n == len(data)) })
 		}
 		s.writing.Store(false)
 		<-out.turn
@@ -197,7 +199,7 @@ func (s *stream) await(widened <-chan struct{}) {
 	}
 }
 
-func (s *stream) writeFrames(f *http2.Framer, data []byte, last bool) (err error) {
+func (s *stream) writeFrames(f *framer, data []byte, last bool) (err error) {
 	if !s.begun {
 		s.begun, s.ended = true, last && len(data) == 0
 		err = s.writeHeaders(f)
@@ -210,30 +212,17 @@ func (s *stream) writeFrames(f *http2.Framer, data []byte, last bool) (err error
 	return err
 }
 
-func (s *stream) writeHeaders(f *http2.Framer) error {
+func (s *stream) writeHeaders(f *framer) error {
 	out := s.conn.out
-	out.block.Reset()
-	put := func(name, value string) {
-		_ = out.encoder.WriteField(hpack.HeaderField{Name: name, Value: value}) // A buffer takes everything.
+	if f.block = f.block[:0]; !out.greeted {
+		f.block, out.greeted = append(f.block, noTable), true
 	}
-	put(":status", strconv.Itoa(s.status))
-	if s.header["Date"] == nil {
-		put("date", time.Now().UTC().Format(http.TimeFormat))
-	}
-	for name, values := range s.header {
-		name = strings.ToLower(name)
-		for _, value := range values {
-			if !isHopByHop(name) && httpguts.ValidHeaderFieldValue(value) {
-				put(name, value)
-			}
-		}
-	}
-	fragment := out.block.Next(dataSize)
-	whole := out.block.Len() == 0
-	err := f.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: fragment, EndHeaders: whole, EndStream: s.ended})
-	for err == nil && out.block.Len() > 0 {
-		fragment = out.block.Next(dataSize)
-		err = f.WriteContinuation(s.id, out.block.Len() == 0, fragment)
+	f.block = appendHeaders(f.block, s.status, s.header)
+	fragment, rest := f.block[:min(len(f.block), dataSize)], f.block[min(len(f.block), dataSize):]
+	err := f.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: fragment, EndHeaders: len(rest) == 0, EndStream: s.ended})
+	for err == nil && len(rest) > 0 {
+		fragment, rest = rest[:min(len(rest), dataSize)], rest[min(len(rest), dataSize):]
+		err = f.WriteContinuation(s.id, len(rest) == 0, fragment)
 	}
 	return err
 }

@@ -1,4 +1,4 @@
-// Package heap keeps a process from waiting for its memory, chiefly by asking the kernel for huge pages.
+// Package heap keeps a process from waiting for its memory, by asking the kernel for huge pages, and by touching them early.
 //
 // A process that serves thousands of rooms in turn finds little of each in the TLB, and in a virtual machine every
 // miss walks two page tables. Many systems grant huge pages only on request, and Go's runtime does not ask.
@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"unsafe"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -20,14 +21,23 @@ const (
 	piece = 256 << 20
 )
 
+// pieces has the address of each piece that is marked, the lowest first.
+var pieces []uintptr
+
 // UseHugePages marks the addresses into which the heap will grow. Call it first thing. It takes no memory: it has the
 // runtime map them for slices that nobody touches, marks the mappings, and gives the slices back.
 func UseHugePages() {
+	if pieces != nil {
+		return
+	}
 	defer debug.FreeOSMemory()
 	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // a collection would hand us the same piece again
 	for range marked / piece {
-		_ = unix.Madvise(make([]byte, piece), unix.MADV_HUGEPAGE) // a kernel that has none does without
+		memory := make([]byte, piece)
+		_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // a kernel that has none does without
+		pieces = append(pieces, uintptr(unsafe.Pointer(&memory[0])))
 	}
+	slices.Sort(pieces)
 }
 
 // BreakIn uses so many bytes of the machine's memory, up to half of what is free, and gives them back.

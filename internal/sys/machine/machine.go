@@ -31,6 +31,8 @@ type Resources struct {
 	Interface string  `json:"interface,omitempty"`
 	// RoomsPerCore is how many standard rooms of six keep one core of this relay or mixer completely busy.
 	RoomsPerCore float64 `json:"rooms_per_core,omitempty"`
+	// Connections is how many clients a control node can hold, which follows from its limit on open files.
+	Connections int `json:"connections,omitempty"`
 }
 
 // Detect returns the resources of this process, whose traffic uses the interface that has the address of host.

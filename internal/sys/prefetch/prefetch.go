@@ -17,12 +17,21 @@ func Of[T any](p *T) {
 	}
 }
 
+// Fields asks for the fields of one struct from first up to and including last.
+func Fields[F, L any](first *F, last *L) {
+	lines(unsafe.Pointer(first), uintptr(unsafe.Pointer(last))+unsafe.Sizeof(*last)-uintptr(unsafe.Pointer(first)))
+}
+
 // Slice asks for the elements of s.
 func Slice[T any](s []T) {
 	if len(s) > 0 {
 		lines(unsafe.Pointer(&s[0]), uintptr(len(s))*unsafe.Sizeof(s[0]))
 	}
 }
+
+// Tail asks for the last kept elements of s, and for the spare capacity that so many added ones would fill.
+// A write to a line that is not in the cache holds up the writes behind it, and soon the reads too.
+func Tail[T any](s []T, kept, added int) { Slice(s[max(0, len(s)-kept):min(cap(s), len(s)+added)]) }
 
 // String asks for the bytes of s.
 func String(s string) { Slice(unsafe.Slice(unsafe.StringData(s), len(s))) }
@@ -41,5 +50,12 @@ func Behind(pointer any) Opaque {
 	return Opaque{}
 }
 
-// Ask asks for it.
-func (o Opaque) Ask() { lines(o.at, o.size) }
+// Closure returns the start of the memory in which a function keeps the variables that it has captured.
+func Closure[A, B any](f func(A, B)) Opaque { return Opaque{*(*unsafe.Pointer)(unsafe.Pointer(&f)), 1} }
+
+// Ask asks for it, unless it is nothing.
+func (o Opaque) Ask() {
+	if o.at != nil {
+		lines(o.at, o.size)
+	}
+}

@@ -12,7 +12,7 @@ func Sync(paths ...string) error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(f.Sync(), f.Close()); err != nil {
+		if err := errors.Join(syncFile(f), f.Close()); err != nil {
 			return err
 		}
 	}

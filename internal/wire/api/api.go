@@ -83,7 +83,8 @@ type RoomDetail struct {
 	Feeds         []string    `json:"feeds" doc:"The live playlist's URL at each edge of the room's cell that is up, and then at those of the other cells."`
 	AdaptiveFeeds []string    `json:"adaptive_feeds" doc:"The multivariant playlist's URL at the same edges. Give one to a player: it has every rendition, and backups at other edges, where feeds has only the best rendition."`
 	Watch         []string    `json:"watch" doc:"The watch page's URL at the same edges."`
-	Control       []string    `json:"control" doc:"The URL of each control node, for a client to turn to when one is silent. Those of the room's cell come first."`
+	Control       []string    `json:"control" doc:"The URLs that the room's clients should use, turning to another when one is silent. In a cell with API nodes they are those nodes'. Otherwise they are of every control node, those of the room's cell first."`
+	Fallback      []string    `json:"fallback,omitempty" doc:"In a cell with API nodes, the URLs to ask if none in control answers."`
 	ICEServers    []ICEServer `json:"ice_servers" doc:"For an RTCPeerConnection. The credentials are the caller's own, and good for a day. A viewer who has not been accepted gets none."`
 	Sites         []RelaySite `json:"sites,omitempty" doc:"As in a room that has just been created."`
 }
@@ -190,6 +191,7 @@ type Node struct {
 	Name         string  `json:"name"`
 	Cell         string  `json:"cell,omitempty"`
 	Role         string  `json:"role" enum:"control,relay,mixer,store,edge"`
+	API          bool    `json:"api,omitempty" doc:"Says that a control node is not a member of the ledger, and only serves clients."`
 	Zone         string  `json:"zone"`
 	Site         string  `json:"site,omitempty"`
 	State        string  `json:"state" enum:"up,degraded,down,draining"`
@@ -205,6 +207,8 @@ type Node struct {
 	RoomsPerCore float64 `json:"rooms_per_core,omitempty" doc:"A relay's or a mixer's benchmark: the standard rooms of six that keep one core completely busy."`
 	Version      string  `json:"version,omitempty" doc:"Of the node's build, as its --version prints it. Absent for a build from before that flag."`
 	Disk         *Disk   `json:"disk,omitempty" doc:"Of a store, or of a control node that holds the ledger."`
+
+	ZoneHoldsLedger bool `json:"zone_holds_ledger,omitempty" doc:"Says that the node is a member of the ledger, and that the members outside its zone are no majority."`
 }
 
 // Disk is the space that a node has left.

@@ -39,7 +39,7 @@ type Site struct {
 // Resource is one thing that a cell can run out of.
 type Resource struct {
 	Cell     string  `json:"cell,omitempty"`
-	Name     string  `json:"name" enum:"relay,mixer,store,disk,inodes,ledger,commits,edge,cores,network,engine"`
+	Name     string  `json:"name" enum:"relay,mixer,store,disk,inodes,ledger,commits,edge,cores,network,engine,signaling"`
 	Fill     float64 `json:"fill" doc:"The share that is spoken for, after the reserve. New rooms are refused at 1."`
 	Reserve  string  `json:"reserve" doc:"The loss that the reserve covers."`
 	Shortage string  `json:"shortage,omitempty" doc:"If this resource keeps new rooms out: why, and what to do."`

@@ -47,7 +47,7 @@ type Client struct {
 	node  *atomic.Int32 // the index in urls to try first
 	// downloads makes the requests that cannot be repeated cheaply, and so wait out a longer silence than a ping would.
 	downloads *http.Client
-	// homeFirst says that urls begins with the nodes of one room's cell. See toward.
+	// homeFirst says that urls is in an order of this client's own, with the preferred nodes first. See toward.
 	homeFirst bool
 	// backward reverses the order in which nodes are tried. See ViaAny.
 	backward bool
@@ -226,6 +226,13 @@ func (c *Client) after(node int32) int32 {
 	return c.forwardFrom(node)
 }
 
+// passOver turns from a node that has failed, unless another request has done so.
+func (c *Client) passOver(url string) {
+	if node := c.node.Load(); c.urls[node] == url {
+		c.node.CompareAndSwap(node, c.after(node))
+	}
+}
+
 // forwardFrom returns the node that follows one in the forward direction.
 //
 // A service's URLs usually come cell by cell, and a cell can be lost whole. So in a list that may be of several,
@@ -320,7 +327,9 @@ func (c *Client) open(ctx context.Context, node int32, req request) (io.ReadClos
 	if err != nil {
 		return nil, err
 	}
-	c.learn(req.room(), res.Header.Values(ControlHeader))
+	if named := (ControlNodes{res.Header[ControlHeader], res.Header[FallbackHeader]}); len(named.Control) > 0 {
+		c.learn(req.room(), c.urls[node], named)
+	}
 	if res.StatusCode >= http.StatusMultipleChoices {
 		defer res.Body.Close()
 		return nil, ReadRefusal(res)

@@ -11,7 +11,8 @@ import (
 type RoomID struct {
 	ID           room.ID  `json:"id" doc:"Open the room with PUT /v1/rooms/ID. It is good until its cell is recovered or removed."`
 	Cell         string   `json:"cell" doc:"The only cell in which the id opens a room."`
-	Control      []string `json:"control" doc:"The URLs of that cell's control nodes. Any other node forwards to them."`
+	Control      []string `json:"control" doc:"The URLs of that cell's API nodes, or of its control nodes if it has none. Any other node forwards to them."`
+	Fallback     []string `json:"fallback,omitempty" doc:"In a cell with API nodes, the URLs to ask if none in control answers."`
 	Alternatives []string `json:"alternatives,omitempty" doc:"Other cells with space, best first, to ask for an id if this one is full."`
 }
 
@@ -23,7 +24,7 @@ func (c *Client) NewRoomID(ctx context.Context, r NewRoom) (RoomID, error) {
 func (c *Client) newRoomID(ctx context.Context, cell string, r NewRoom) (RoomID, error) {
 	id, err := call[RoomID](ctx, c, http.MethodPost, c.In(cell).inCell("/v1/room-ids"), r)
 	if _, known := c.homes.Load(id.Cell); !known {
-		c.learn(id.ID, id.Control)
+		c.learn(id.ID, "", ControlNodes{id.Control, id.Fallback})
 	}
 	return id, err
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -120,6 +121,10 @@ func (c *Client) FollowWithViewers(ctx context.Context, id room.ID, hear func(Si
 func (f *follower) run(ctx context.Context) error {
 	for failures := 0; ; failures++ {
 		heard, err := f.listen(ctx)
+		if errors.Is(err, errMoved) {
+			failures = -1
+			continue
+		}
 		if !passing(err) {
 			return err
 		}
@@ -147,7 +152,16 @@ type follower struct {
 	sites    uint64      // likewise
 	late     []room.Speaker
 	bookmark string // of the next seats or event
+	// moves counts the moves since a preferred node last spoke. So many requests to move are ignored on each stream.
+	// A member asks ever more rarely, so a client that cannot reach the API nodes is seldom interrupted.
+	moves int
 }
+
+// errMoved says that the client has left a stream, to resume at once at a better node.
+var errMoved = errors.New("moved to another control node")
+
+// maxIgnoredMoves makes a client try the API nodes at least every few minutes.
+const maxIgnoredMoves = 6
 
 // listen follows one stream to its end, and reports whether it ever spoke. After a failure, the client turns to the next node.
 func (f *follower) listen(parent context.Context) (heard bool, err error) {
@@ -160,17 +174,17 @@ func (f *follower) listen(parent context.Context) (heard bool, err error) {
 	open := func(ctx context.Context, node int32) (io.ReadCloser, error) { return c.open(ctx, node, req) }
 	stream := race[io.ReadCloser]{try: open, hedgeAfter: HedgeAfter, once: true}.run(ctx, c)
 	defer func() {
-		if passing(err) {
-			c.node.CompareAndSwap(stream.node, c.after(stream.node))
+		if passing(err) && !errors.Is(err, errMoved) {
+			f.client.toward(f.room).passOver(c.urls[stream.node]) // The stream's own answer may have changed the order.
 		}
 	}()
 	if stream.err != nil {
 		return false, stream.err
 	}
 	defer stream.answer.Close()
-	if c == f.client && f.client.toward(f.room) != c { // Another cell forwards this stream, and need not.
-		cancel()
-		return f.listen(parent)
+	url, home, ignore := c.urls[stream.node], c.homeOf(f.room), f.moves
+	if c == f.client && home != nil && !home.has(url) { // Another cell forwards this stream, and need not.
+		return false, errMoved
 	}
 	for _, who := range f.late {
 		f.hear(Signal{Notice: &Notice{Speaker: who}})
@@ -180,6 +194,9 @@ func (f *follower) listen(parent context.Context) (heard bool, err error) {
 	lines := bufio.NewScanner(stream.answer)
 	for lines.Buffer(nil, MaxSignal); lines.Scan(); {
 		line, limit := lines.Bytes(), silence
+		if !heard && home != nil && slices.Contains(home.Control, url) {
+			f.moves = 0
+		}
 		if heard = true; len(line) == 0 {
 			continue
 		}
@@ -193,6 +210,10 @@ func (f *follower) listen(parent context.Context) (heard bool, err error) {
 			return true, nil
 		case bytes.HasPrefix(line, []byte(BookmarkComment)):
 			f.bookmark = string(line[len(BookmarkComment):])
+		case bytes.HasPrefix(line, []byte(MoveComment)):
+			if ignore--; ignore < 0 && f.move(c, url, line[len(MoveComment):]) {
+				return true, errMoved
+			}
 		case bytes.HasPrefix(line, []byte(BusyPing)):
 			intervals, _ := strconv.ParseUint(string(line[len(BusyPing):]), 10, 4)
 			limit += time.Duration(max(intervals, 1)-1) * PingInterval
@@ -200,6 +221,16 @@ func (f *follower) listen(parent context.Context) (heard bool, err error) {
 		watchdog.Reset(limit)
 	}
 	return heard, io.ErrUnexpectedEOF
+}
+
+// move turns the client to the nodes that the member at a URL has named, and reports whether it could.
+func (f *follower) move(c *Client, from string, text []byte) bool {
+	var named ControlNodes
+	if json.Unmarshal(text, &named) != nil || slices.Contains(named.Control, from) || !c.reorder(f.room, from, named) {
+		return false
+	}
+	f.moves = min(f.moves+1, maxIgnoredMoves)
+	return true
 }
 
 // Farewell is the line with which a node closes a stream that has nothing more

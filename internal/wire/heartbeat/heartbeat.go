@@ -27,7 +27,7 @@ type Heartbeat struct {
 	Run  uint64 `json:"run"`
 	// Sent is the time on the sender's monotonic clock, whose origin is arbitrary.
 	Sent time.Duration `json:"sent"`
-	// Seq counts the datagrams that a relay has sent to this control node, from 1. Other roles leave it 0.
+	// Seq counts the datagrams that the node has sent to this control node, from 1. It is 0 if the node sends no [Copies].
 	Seq uint64 `json:"seq,omitempty"`
 	Report
 }
@@ -46,9 +46,18 @@ func Interval(r ledger.Role) time.Duration {
 	}
 }
 
-// RelayCopies is how many times a relay sends each heartbeat. That makes enough datagrams to measure their loss
-// within a second. A relay's link that only loses packets stalls its trunks, and delays no heartbeat.
-const RelayCopies = 4
+// Copies is how many times a node of the role sends each heartbeat. A link that loses packets stalls the trunks between
+// relays and mixers. So those send 20 datagrams a second, which is enough to measure their loss within about a second.
+func Copies(r ledger.Role) int {
+	switch r {
+	case ledger.Mixer:
+		return 2
+	case ledger.Relay:
+		return 4
+	default:
+		return 1
+	}
+}
 
 // maxDatagram, in bytes, keeps a heartbeat from being fragmented on any usual network.
 const maxDatagram = 1380

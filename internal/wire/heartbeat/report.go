@@ -28,13 +28,14 @@ type Report struct {
 	// WakeDelay is how late a relay's or a mixer's timers have lately fired. On a node with little
 	// to do that is about 1 ms, unless other processes are taking its cores.
 	WakeDelay time.Duration `json:"wake_delay,omitempty"`
-	// Steal is the percentage of a relay's or a mixer's machine that its host has taken at a recent peak. It halves in about 3 s.
-	Steal int `json:"steal,omitempty"`
 	// Lateness is how long work has lately waited inside the node. On a relay that is datagrams in the socket of
 	// its slowest loop, 5 to 20 ms when all is well, plus the time for which its rooms have been sent no
 	// video, up to 1 s. On a mixer it is parts that are ready to be cut, or how far most rooms have fallen behind for want of CPU, and on a
 	// control node heartbeats. It grows with every moment in a node whose loop is stuck.
 	Lateness time.Duration `json:"lateness,omitempty"`
+	// LatePercent is the share of the last second's packets that a relay's slowest loop held for longer than [LatePacket].
+	// It is nil on a relay of format 8.
+	LatePercent *int `json:"late_percent,omitempty"`
 	// Relayed is a relay's room clock, and Composed how many parts a mixer has composed. See [room.Position].
 	Relayed  clock.Time `json:"relayed,omitempty"`
 	Composed uint64     `json:"composed,omitempty"`
@@ -43,8 +44,8 @@ type Report struct {
 	SoleRelayOf RoomSet `json:"shelters,omitempty"`
 	// Stranded has up to [MaxStranded] rooms in which a relay has lost its assignment, and whose encoder still sends to it.
 	Stranded []room.ID `json:"stranded,omitempty"`
-	// Listeners is how many speakers of synthetic rooms a relay sends to. StockListeners is how many of them
-	// share their room with a stock client, which makes the room costlier to forward.
+	// Listeners is how many speakers of synthetic rooms a relay sends to, each weighted by the size of their room. StockListeners is
+	// the part of that in rooms with a stock client, which are costlier to forward. Only the ratio counts.
 	Listeners      int `json:"listeners,omitempty"`
 	StockListeners int `json:"stock_listeners,omitempty"`
 	// Excess is what the rooms of a relay or a mixer have lately cost beyond their prices.
@@ -84,6 +85,9 @@ type Report struct {
 	// Real says that a mixer has the real engine.
 	Real bool `json:"real,omitempty"`
 }
+
+// LatePacket is how long a relay may hold a packet. That is what a lossy link leaves of a speaker's 400 ms.
+const LatePacket = 100 * time.Millisecond
 
 // SetDisk fills in the fields that describe the node's disk.
 func (r *Report) SetDisk(free, size space.Amount, full bool) {

@@ -111,18 +111,20 @@ func (s *sender) serve(ctx context.Context, addr string, reports <-chan Report) 
 	}
 }
 
-// write sends one heartbeat. seq counts the copies of a relay's.
+// write sends the copies of one heartbeat. seq counts them.
 func (s *sender) write(conn net.Conn, report Report, seq *uint64) error {
-	for copies := 1; ; copies++ {
-		if s.self.Role == ledger.Relay {
+	copies := Copies(s.self.Role)
+	for range copies {
+		if copies > 1 {
 			*seq++
 		}
 		datagram, err := s.keys.seal(Heartbeat{Node: s.self.Name, Run: s.self.Run, Sent: time.Since(s.born), Seq: *seq, Report: report})
 		if err == nil {
 			_, err = conn.Write(datagram)
 		}
-		if err != nil || *seq == 0 || copies == RelayCopies {
+		if err != nil {
 			return err
 		}
 	}
+	return nil
 }

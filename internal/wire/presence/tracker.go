@@ -75,13 +75,13 @@ type Expiry struct {
 // An Outcome is what a [Tracker] concludes at one step.
 type Outcome struct {
 	// Disconnected lists, by room and in order of seat, the speakers whom no relay hears.
-	Disconnected map[room.ID][]room.Speaker
+	Disconnected map[room.ID][]room.Speaker `json:"disconnected,omitempty"`
 	// Codecs has, by room, what each speaker's primary reports.
-	Codecs map[room.ID][]room.CodecChoice
+	Codecs map[room.ID][]room.CodecChoice `json:"codecs,omitempty"`
 	// Problems has, by room, what its relays and its mixer report, in order and with none twice.
-	Problems map[room.ID][]problem.Problem
+	Problems map[room.ID][]problem.Problem `json:"problems,omitempty"`
 	// Expired repeats at each step, until the changes show in the rooms.
-	Expired []Expiry
+	Expired []Expiry `json:"-"`
 }
 
 // NewTracker returns a tracker that knows of no absence.

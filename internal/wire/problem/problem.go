@@ -25,7 +25,7 @@ const Hold = 2 * time.Second
 // A Reason is why media is not carried.
 type Reason string
 
-// The reasons. docs/speakers.md says what to do about each.
+// The reasons. docs/guides/speakers.md says what to do about each.
 const (
 	Unsupported Reason = "unsupported" // in a form that was not agreed on, or that the mixer does not take
 	Undecodable Reason = "undecodable" // damaged

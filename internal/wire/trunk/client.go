@@ -13,6 +13,7 @@ import (
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/prefetch"
 )
 
 const (
@@ -65,7 +66,15 @@ type Subscription struct {
 	refused atomic.Bool
 	// progress is the last that was reported, if its Verb is set. client.mu guards it.
 	progress Request
+
+	closed atomic.Bool
+	// touches is the memory that deliver uses. successor is the ID of the subscription whose packets last followed this one's.
+	touches   [maxTouches]prefetch.Opaque
+	successor uint32
 }
+
+// maxTouches is how many places a subscription can name as those that its deliveries use.
+const maxTouches = 10
 
 // Connect returns a client for the relay whose mesh address is addr. It lasts
 // until ctx ends or it is closed.
@@ -109,12 +118,15 @@ func (c *Client) Subscribe(id room.ID, scope Scope, since clock.Time, wants Want
 // Mix is Subscribe for the mixer of an epoch, which must report its progress. The replay includes what
 // speakers sent before they went off the air, so the mixer must go by the positions of their revocations.
 // With each run comes the watermark that its source had just before. In the scope Far, each new watermark comes with an empty run.
-func (c *Client) Mix(r Request, deliver func(Run, clock.Time)) *Subscription {
+//
+// The client prefetches what the caller names as touches, shortly before each batch of deliveries.
+func (c *Client) Mix(r Request, deliver func(Run, clock.Time), touches ...prefetch.Opaque) *Subscription {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.lastID++
 	r.Verb, r.ID = Subscribe, c.lastID
 	s := &Subscription{client: c, request: r, deliver: deliver}
+	copy(s.touches[:], append(touches, prefetch.Closure(deliver)))
 	c.subs[c.lastID] = s
 	c.send(s.request)
 	return s
@@ -178,6 +190,7 @@ func (s *Subscription) Close() {
 	c := s.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	s.closed.Store(true)
 	delete(c.subs, s.request.ID)
 	c.send(Request{Verb: Unsubscribe, ID: s.request.ID})
 }
@@ -277,6 +290,7 @@ func (c *Client) askAgain() {
 func (c *Client) read(conn net.Conn, loops *[MaxLoops]atomic.Int64) error {
 	buf := make([]byte, 2*(messageHeader+MaxRun))
 	var m Message
+	var last *Subscription // that has had packets
 	for held := 0; ; {
 		_ = conn.SetReadDeadline(time.Now().Add(ioTimeout)) // fails only where Read does
 		n, err := conn.Read(buf[held:])
@@ -292,13 +306,44 @@ func (c *Client) read(conn net.Conn, loops *[MaxLoops]atomic.Int64) error {
 			if size == 0 {
 				break
 			}
-			c.dispatch(&m, loops)
+			if m.Kind != Packets {
+				c.dispatch(&m, loops)
+			} else if last = c.turnTo(m.ID, last); last != nil {
+				last.deliver(m.Run, last.Watermark(m.Run.Source))
+			}
 			rest = rest[size:]
 		}
 		held = copy(buf, rest)
 	}
 }
 
+// turnTo returns the subscription that some packets are for, or nil if that is closed and the relay has not heard yet.
+//
+// A relay sends each room's runs together, and the rooms in the same order each time. Every room has left the cache since its
+// last batch. So while one room's runs are delivered, the next room's memory is fetched, and the subscription of the one after.
+func (c *Client) turnTo(id uint32, last *Subscription) *Subscription {
+	if last != nil && last.request.ID == id && !last.closed.Load() {
+		return last
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.subs[id]
+	if last != nil {
+		last.successor = id
+	}
+	if s == nil {
+		return nil
+	}
+	if next := c.subs[s.successor]; next != nil {
+		for _, memory := range &next.touches {
+			memory.Ask()
+		}
+		prefetch.Of(c.subs[next.successor])
+	}
+	return s
+}
+
+// dispatch takes any message but one of packets.
 func (c *Client) dispatch(m *Message, loops *[MaxLoops]atomic.Int64) {
 	if m.Kind == Tick {
 		loops[m.Loop].Store(int64(m.UpTo))
@@ -335,8 +380,6 @@ func (c *Client) dispatch(m *Message, loops *[MaxLoops]atomic.Int64) {
 	case m.Kind == Resumes:
 		s.resumes.Store(int64(m.UpTo))
 		s.refused.Store(false)
-	default:
-		s.deliver(m.Run, s.Watermark(m.Run.Source))
 	}
 }
 

@@ -265,6 +265,7 @@ type Run struct {
 	Stored  bool   // from a subscription of the scope Log
 	Far     bool   // not on the wire: a mixer has it straight from a far relay, so copies of later packets may have overtaken it
 	OffAir  bool   // from backstage or a rehearsal: only for the other relay's listeners
+	Interim Interim
 	// Arrived is a time by which all of them had reached their source. For the other relay, it is also a watermark that covers them.
 	Arrived clock.Time
 	Slack   Slack       // holds for each of them

@@ -13,7 +13,7 @@ func TestFieldsThatShareABytePassTheWireApart(t *testing.T) {
 		{Video: true, VP8: true, Layer: 3},
 		{Opus: true, Held: true, Level: 127},
 		{Postponed: PostponedBy(600 * time.Millisecond)},
-		{Postponed: PostponedBy(time.Minute), Level: 1, Bounds: capture.Bounds{LongPath: true}},
+		{Postponed: PostponedBy(time.Minute), Level: 1, Bounds: capture.Bounds{Doubt: capture.Doubt{LongPath: true}}},
 	} {
 		var got Packet
 		sent.Payload = []byte("media")

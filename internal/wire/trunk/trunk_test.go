@@ -85,7 +85,7 @@ func TestASubscriptionOutlivesItsConnection(t *testing.T) {
 		far.expect(t, request)
 
 		want := []Packet{{Video: true, Key: true, Seq: 1 << 20, Time: 1 << 33, Bounds: capture.Bounds{
-			Capture: 4 * second, Error: 40 * time.Millisecond, Sender: 7, Unbounded: true,
+			Capture: 4 * second, Error: 40 * time.Millisecond, Sender: 7, Doubt: capture.Doubt{Unbounded: true},
 		}, Payload: []byte("a")}, {Marker: true, Payload: []byte{}}}
 		run := Run{Speaker: 2, Stream: 9, Records: want[1].Append(want[0].Append(nil))}
 		far.say(t, Message{Kind: Packets, ID: 1, Run: run}, Message{Kind: Tick, Loop: 3, UpTo: 6 * second})

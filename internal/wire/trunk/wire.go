@@ -157,6 +157,8 @@ const (
 	savedBit  = 0x01
 	storedBit = 0x02
 	offAirBit = 0x04
+	// The run's Interim is in the two bits above those.
+	interimShift = 3
 
 	replayBit  = 0x80
 	spareBit   = 0x40
@@ -195,7 +197,7 @@ func (m Message) Append(b []byte) []byte {
 	if m.Kind != Packets {
 		subject, value = uint32(m.Source), uint64(m.UpTo)
 	}
-	var logBits byte
+	logBits := byte(m.Run.Interim) << interimShift
 	if m.Run.Saved {
 		logBits |= savedBit
 	}
@@ -261,6 +263,7 @@ func (m *Message) Read(b []byte) (int, error) {
 			logBits := b[messageHeader+logSize-1]
 			m.Run.Arrived = clock.Time(le.Uint64(b[messageHeader+sourceSize:]))
 			m.Run.Saved, m.Run.Stored, m.Run.OffAir = logBits&savedBit != 0, logBits&storedBit != 0, logBits&offAirBit != 0
+			m.Run.Interim = Interim(logBits>>interimShift) & Withdrawn
 		}
 		if b[1] >= slackSize {
 			m.Run.Slack = Slack(le.Uint16(b[messageHeader+logSize:]))

@@ -59,7 +59,8 @@ export const HOST = 1;
  * @property {string[]} feeds The live playlist of the best rendition, at each edge.
  * @property {string[]} adaptive_feeds The multivariant playlist at each edge. Give one to a player.
  * @property {string[]} watch The watch page at each edge.
- * @property {string[]} control Each control node.
+ * @property {string[]} control The control nodes that clients should use: the API nodes, if the cell has any.
+ * @property {string[]} [fallback] In a cell with API nodes, those to ask if none in `control` answers.
  * @property {{urls: string[], username: string, credential: string}[] | null} ice_servers For a Speaker's configuration.
  *
  * @typedef {RoomSummary & Presence & RoomAccess & {sites?: RelaySite[]}} RoomDetail
@@ -110,6 +111,7 @@ export const HOST = 1;
  * @typedef {object} SeatState A seat as the service has it. A free one has no speaker.
  * @property {number} [speaker]
  * @property {string} [name]
+ * @property {number} [since] A version from which the speaker has had the seat.
  * @property {Mutes} [mutes]
  * @property {User} [user]
  * @property {boolean} [backstage]

@@ -1,11 +1,21 @@
-// Requests and signaling streams, through whichever control node answers. It runs in browsers and in Node.
+// Requests and signaling streams, through whichever control node answers. It runs in browsers, Node and React Native.
 
+import { afterTimeout, firstOf } from "./abort.js";
 import { backOff, isFinal, Refusal } from "./errors.js";
-import { Nodes } from "./nodes.js";
+import { namedIn, Nodes } from "./nodes.js";
 import { Outcome } from "./outcome.js";
 import { randomText, readToken } from "./tokens.js";
+import { builtInTransport, readAll } from "./transport.js";
 
 /** @import { Directory } from "./directory.js" */
+/** @import { Named } from "./nodes.js" */
+/** @import { TextStream, Transport } from "./transport.js" */
+
+/**
+ * @typedef {object} ClientOptions
+ * @property {() => Promise<string[]>} [discover] Returns the present URLs when all have failed. A Directory does that by itself.
+ * @property {Transport} [transport] Carries signaling. The default is fetch, or XMLHttpRequest where fetch cannot stream.
+ */
 
 // A node that takes longer than this is passed over. The idempotency key makes that safe.
 const PATIENCE_MS = 3000;
@@ -22,6 +32,12 @@ const SILENCE_MS = 2500;
 const BUSY_PING = /^:busy (\d)$/;
 // An upload, each piece of a download or the deletion of a recording may take this long.
 const SLOW_MS = 30000;
+// A stream is asked of at most so many silent nodes at once, which reaches past three dead API nodes to a member.
+const MOST_OPENINGS = 4;
+// A member of the ledger asks a stream's client to move to the API nodes, which it names.
+const MOVE = ":move ";
+// A client that cannot reach the API nodes still tries them every few minutes.
+const MOST_IGNORED_MOVES = 6;
 
 // What fetch takes as a header's value. It drops a line break at the end.
 const HEADER_TEXT = /^[\t -~\x80-\xff]*[\r\n]*$/;
@@ -33,20 +49,31 @@ export class Client extends EventTarget {
   /** @protected */
   nodes;
 
+  #ofRoom;
+  #transport;
   #heardAt = -Infinity;
   #bulkyHedgeAt = -Infinity;
+  /** The moves since a preferred node last spoke. So many requests to move are ignored on each stream. */
+  #moves = 0;
 
   /**
-   * @param {string[] | string | Directory} urls The control nodes. Give several, so that a request outlives any one.
+   * @param {string[] | string | Directory | Named} urls The control nodes. Give several, so that a request outlives any one.
    * @param {string} token
-   * @param {() => Promise<string[]>} [discover] Returns the present URLs when all have failed. A Directory does that by itself.
+   * @param {ClientOptions | ClientOptions["discover"]} [options]
    */
-  constructor(urls, token, discover) {
+  constructor(urls, token, options) {
     super();
+    const { discover, transport } = typeof options === "function" ? { discover: options, transport: undefined } : (options ?? {});
+    if (transport !== undefined && typeof transport !== "function") throw new TypeError("transport must be a function (url, request)");
+    this.#transport = transport ?? builtInTransport();
     const { room } = readToken(token);
     this.token = token;
+    this.#ofRoom = Boolean(room);
     if (typeof urls === "string" || Array.isArray(urls)) this.nodes = new Nodes([urls].flat(), discover);
-    else this.nodes = new Nodes(urls.controlOf(room), async () => (await urls.renew()).controlOf(room));
+    else if (!("renew" in urls)) this.nodes = new Nodes(urls.control, discover).fallBackOn(urls.fallback);
+    else this.nodes = new Nodes(urls.controlOf(room), async () => (await urls.renew()).controlOf(room)).fallBackOn(urls.fallbackOf(room));
+    // A room's clients are many, and would otherwise all meet at the first node.
+    if (room) this.nodes.beginAtRandom(typeof urls === "object" && "renew" in urls ? urls.homeOf(room).length || undefined : undefined);
   }
 
   /** When signaling last said anything, by performance.now. */
@@ -141,10 +168,10 @@ export class Client extends EventTarget {
    * @param {string} body
    */
   #deadline(body) {
-    if (body.length <= BULKY_BYTES) return AbortSignal.timeout(PATIENCE_MS);
+    if (body.length <= BULKY_BYTES) return afterTimeout(PATIENCE_MS);
     const late = new AbortController();
     const abortAfter = (/** @type {number} */ ms, unless = () => false) => {
-      AbortSignal.timeout(ms).onabort = () => unless() || late.abort();
+      afterTimeout(ms).onabort = () => unless() || late.abort();
     };
     abortAfter(PATIENCE_MS, () => performance.now() - this.#heardAt < SILENCE_MS);
     abortAfter(2 * PATIENCE_MS);
@@ -161,44 +188,126 @@ export class Client extends EventTarget {
   }
 
   /**
-   * EventSource would do, if it could send a token or notice a silent server.
+   * Yields a stream's lines until it ends or fails, and then turns to the next node. If a better node is named, it resumes there,
+   * with the headers as they are by then. EventSource would do, if it could send a token or notice a silent server.
    * @protected @param {string} path @param {Record<string, string>} headers @param {AbortSignal} stop
    */
   async *lines(path, headers, stop) {
+    while (yield* this.#linesOfOneNode(path, headers, stop));
+  }
+
+  /** Returns whether the client has moved. @param {string} path @param {Record<string, string>} headers @param {AbortSignal} stop */
+  async *#linesOfOneNode(path, headers, stop) {
     const silent = new AbortController();
     let watchdog = setTimeout(() => silent.abort(), 2 * SILENCE_MS);
+    let [node, moved, ignore] = [this.nodes.present, false, this.#moves];
     try {
-      const response = await this.#fetch(this.nodes.present, path, headers, { signal: AbortSignal.any([stop, silent.signal]) });
-      const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
-      for (let rest = "", chunk; !(chunk = await reader.read()).done; ) {
+      const opened = await this.#open(path, headers, firstOf([stop, silent.signal]));
+      const { response } = opened;
+      node = opened.node;
+      // Another cell forwards this stream, and need not.
+      if (opened.forwarded && this.#moves === 0) return (moved = this.#noteMove());
+      for (let rest = "", piece; (piece = await response.read()) !== undefined; ) {
         clearTimeout(watchdog);
         this.#heardAt = performance.now();
-        const lines = (rest + chunk.value).split("\n");
+        const lines = (rest + piece).split("\n");
         const seconds = Math.max(1, ...lines.map((line) => Number(BUSY_PING.exec(line)?.[1] ?? 1)));
         watchdog = setTimeout(() => silent.abort(), SILENCE_MS + 1000 * (seconds - 1));
         rest = lines.pop() ?? "";
+        if (this.nodes.isPreferred(node)) this.#moves = 0;
         yield* lines;
+        const move = lines.find((line) => line.startsWith(MOVE));
+        if (move && --ignore < 0 && this.nodes.reorder(node, JSON.parse(move.slice(MOVE.length)))) return (moved = this.#noteMove());
       }
+      return false;
     } finally {
+      if (!moved) this.nodes.passOver(node);
       clearTimeout(watchdog);
       silent.abort();
     }
   }
 
+  #noteMove() {
+    this.#moves = Math.min(this.#moves + 1, MOST_IGNORED_MOVES);
+    return true;
+  }
+
+  /**
+   * Opens a stream at the present node, and at one more whenever all that were asked have been silent for a while.
+   * @param {string} path @param {Record<string, string>} headers @param {AbortSignal} stop
+   * @returns {Promise<{node: number, response: TextStream, forwarded: boolean}>}
+   */
+  #open(path, headers, stop) {
+    const first = this.nodes.present;
+    /** @type {Set<AbortController>} */
+    const waiting = new Set();
+    let [asked, timer] = [0, 0];
+    return new Promise((resolve, reject) => {
+      const ask = async (/** @type {number} */ node) => {
+        const unwanted = new AbortController();
+        waiting.add(unwanted);
+        if (++asked < Math.min(MOST_OPENINGS, this.nodes.urls.length)) timer = setTimeout(() => ask(this.nodes.after(node)), HEDGE_MS);
+        try {
+          const response = await this.#stream(node, path, headers, firstOf([stop, unwanted.signal]));
+          if (unwanted.signal.aborted) return;
+          waiting.delete(unwanted);
+          for (const other of waiting) other.abort();
+          if (this.nodes.present === first) this.nodes.present = node;
+          const { control, fallback } = namedIn(response.headers), url = this.nodes.urls[node];
+          const forwarded = this.nodes.isPreferred(this.nodes.present) && control.length > 0 && ![...control, ...fallback].includes(url);
+          resolve({ node, response, forwarded });
+        } catch (error) {
+          waiting.delete(unwanted);
+          if (isFinal(error) || waiting.size === 0) reject(error);
+        }
+      };
+      ask(first);
+    }).finally(() => clearTimeout(timer));
+  }
+
   /** @param {number} node @param {string} path @param {Record<string, string>} headers @param {RequestInit} options */
   async #fetch(node, path, headers, options) {
+    const response = await fetch(this.nodes.urls[node] + path, { ...options, headers: this.#authorized(headers) });
+    this.#learnFrom(node, response);
+    if (!response.ok) throw errorOf(response, await response.json());
+    return response;
+  }
+
+  /** @param {number} node @param {string} path @param {Record<string, string>} headers @param {AbortSignal} signal */
+  async #stream(node, path, headers, signal) {
+    const transport = this.#transport;
+    if (!transport) throw new Refusal("unsupported", "signaling needs a fetch that streams, XMLHttpRequest, or the option transport");
+    const response = await transport(this.nodes.urls[node] + path, { headers: this.#authorized(headers), signal });
+    if (typeof response?.read !== "function" || typeof response.headers?.get !== "function") {
+      throw new Refusal("unsupported", "the transport must resolve with {status, headers, read}");
+    }
+    this.#learnFrom(node, response);
+    if (response.status < 200 || response.status > 299) throw errorOf(response, JSON.parse(await readAll(response)));
+    return response;
+  }
+
+  /** @param {Record<string, string>} headers */
+  #authorized(headers) {
     // fetch throws alike for a dead node and for text that no header can hold, so such text is refused first.
     if (!HEADER_TEXT.test(this.token)) throw new Refusal("unauthorized", "the token is malformed");
     if (!HEADER_TEXT.test(headers["Idempotency-Key"] ?? "")) throw new Refusal("bad_request", "an idempotency key must be Latin-1 text");
-    headers = { ...headers, Authorization: `Bearer ${this.token}` };
-    const response = await fetch(this.nodes.urls[node] + path, { ...options, headers });
-    if (response.ok) return response;
-    const { code, reason, instead } = await response.json();
-    // A proxy's error may be JSON too, and says nothing of the request.
-    const ours = typeof code === "string" && typeof reason === "string" && ![502, 504].includes(response.status);
-    if (!ours) throw new Error(`HTTP ${response.status}`);
-    throw new Refusal(code, reason, 1000 * (Number(response.headers.get("Retry-After")) || 0), instead);
+    return { ...headers, Authorization: `Bearer ${this.token}` };
   }
+
+  /** Takes note of the nodes that an answer names. @param {number} node @param {Pick<TextStream, "headers">} response */
+  #learnFrom(node, response) {
+    const named = namedIn(response.headers);
+    // An operator's client has rooms in every cell, so it follows only the cell of the node that it is using.
+    const concernsUs = this.#ofRoom || [...named.control, ...named.fallback].includes(this.nodes.urls[node]);
+    if (named.control.length > 0 && concernsUs) this.nodes.learn(node, named);
+  }
+}
+
+/** Returns the error that an answer stands for. @param {Omit<TextStream, "read">} response @param {any} body */
+function errorOf({ status, headers }, { code, reason, instead }) {
+  // A proxy's error may be JSON too, and says nothing of the request.
+  const ours = typeof code === "string" && typeof reason === "string" && ![502, 504].includes(status);
+  return ours ? new Refusal(code, reason, 1000 * (Number(headers.get("Retry-After")) || 0), instead) : new Error(`HTTP ${status}`);
 }
 
 const unreachable = () => new Refusal("unavailable", "the service cannot be reached; check your connection");

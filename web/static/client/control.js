@@ -6,6 +6,7 @@ import { randomText, readToken } from "./tokens.js";
 
 /** @import { Ban, ChangeOp, Invitation, InvitedGuest, Layout, Post, Restream, RoomDetail } from "./api.js" */
 /** @import { SeatEvent, Signal, StreamKey, Track, User, ViewerToken } from "./api.js" */
+/** @import { ClientOptions } from "./client.js" */
 /** @import { Directory } from "./directory.js" */
 
 /**
@@ -25,12 +26,13 @@ export class Control extends Client {
   #claiming;
 
   /**
-   * @param {string[] | string | Directory} urls The control nodes. Give several, so that a request outlives any one.
+   * @param {string[] | string | Directory | import("./nodes.js").Named} urls The control nodes. Give several, so that a request
+   *   outlives any one. A room's description will do, with its `control` and `fallback`.
    * @param {string} token A token of the room. For the operator's, see Service.
-   * @param {() => Promise<string[]>} [discover] Returns the present URLs when all have failed. A Directory does that by itself.
+   * @param {ClientOptions | ClientOptions["discover"]} [options]
    */
-  constructor(urls, token, discover) {
-    super(urls, token, discover);
+  constructor(urls, token, options) {
+    super(urls, token, options);
     const claims = readToken(token);
     /** The room's id. */
     this.room = /** @type {string} */ (claims.room);
@@ -292,6 +294,14 @@ export class Control extends Client {
   }
 
   /**
+   * Resolves once a relay forwards by the room's seats of a version, or by later ones. It is tried once, and takes a seat.
+   * @param {string} relay @param {number} version @returns {Promise<{relay: Post, version: number}>}
+   */
+  checkRelay(relay, version) {
+    return this.request("POST", `${this.#path}/relay-checks`, { relay, version }, 1);
+  }
+
+  /**
    * Calls hear with the room's signals: first its seats, then every event once
    * and in order, whichever nodes fail. It returns when the room has ended, the
    * token's holder is kicked, or stop is aborted. Meanwhile a seated speaker's token is renewed.
@@ -302,7 +312,7 @@ export class Control extends Client {
     const resume = {};
     let bookmark = "";
     for (let failures = 0, failure; !stop.aborted; await backOff(failures++, failure)) {
-      const [node, used] = [this.nodes.present, this.token];
+      const used = this.token;
       try {
         for await (const line of this.lines(`${this.#path}/signals?viewers=true`, resume, stop)) {
           failures = 0;
@@ -323,7 +333,6 @@ export class Control extends Client {
         if (isFinal(error) && !(await this.#replaces(used, error).catch(() => true))) throw error;
         failure = error;
       }
-      this.nodes.passOver(node);
     }
   }
 

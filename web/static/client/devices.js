@@ -1,6 +1,7 @@
 // A speaker's microphone, camera and screen: opening them, and choosing what is sent.
 
 import { Failure } from "./errors.js";
+import { Platform } from "./platform.js";
 
 /** @typedef {"microphone" | "camera" | "screen"} Source */
 
@@ -11,7 +12,7 @@ import { Failure } from "./errors.js";
  * @returns {Promise<MediaStreamTrack>}
  */
 export async function openDevice(source, constraints = {}) {
-  if (!isSecureContext) {
+  if (globalThis.isSecureContext === false) {
     throw new Failure("insecure_origin", `a browser gives the ${source} only to a page that is served over HTTPS, or from localhost`);
   }
   const open = source === "screen" ? "getDisplayMedia" : "getUserMedia";
@@ -45,8 +46,9 @@ export async function openDevice(source, constraints = {}) {
  */
 export class Devices {
   /** What to send. It is a new object whenever its tracks have changed. */
-  stream = new MediaStream();
+  stream;
 
+  #platform;
   /** @type {Partial<Record<Source, MediaStreamTrack | null>>} */
   #tracks = {};
   /** @type {AudioContext | undefined} */
@@ -58,8 +60,14 @@ export class Devices {
   /** Our own disabled clone of that. @type {MediaStreamTrack | undefined} */
   #disabled;
 
+  constructor(platform = new Platform()) {
+    this.#platform = platform;
+    this.stream = platform.newStream();
+  }
+
   /** @param {Source} source @param {MediaStreamTrack | null} track */
   set(source, track) {
+    if (track && track === this.#platform.silence) throw new TypeError("platform.silence is kept disabled, so it cannot be a device too");
     // An encoder that is short of bits then lowers the frame rate, and keeps text sharp.
     if (source === "screen" && track) track.contentHint ||= "detail";
     this.#tracks[source] = track;
@@ -83,7 +91,7 @@ export class Devices {
   /** Brings the stream up to date, and reports whether it is a new one. @param {boolean} muted The seat is. */
   update(muted) {
     const microphone = muted ? undefined : this.#live("microphone");
-    const audio = microphone ?? this.#disabledMicrophone() ?? this.#silentTrack();
+    const audio = microphone ?? this.#spareTrack() ?? this.#disabledMicrophone() ?? this.#silentTrack();
     const spent = this.#lastMicrophone?.readyState !== "live" || (microphone && microphone !== this.#lastMicrophone);
     if (spent) this.#dropDisabled();
     if (microphone) this.#lastMicrophone = microphone;
@@ -92,8 +100,15 @@ export class Devices {
     if (this.#silence?.state === "suspended") this.#silence.resume();
 
     if (this.stream.getAudioTracks()[0] === audio && this.stream.getVideoTracks()[0] === video) return false;
-    this.stream = new MediaStream(video ? [audio, video] : [audio]);
+    this.stream = this.#platform.newStream(video ? [audio, video] : [audio]);
     return true;
+  }
+
+  /** Returns the application's track for silence, if it has given one. React Native can neither clone a track nor make one. */
+  #spareTrack() {
+    const { silence } = this.#platform;
+    if (silence) silence.enabled = false;
+    return silence;
   }
 
   /** Returns silence from the last microphone while that lives, so that the audio's timestamps have no break. */

@@ -2,6 +2,7 @@
 
 import { Connection } from "./connection.js";
 import { Failure } from "./errors.js";
+import { Platform } from "./platform.js";
 import { ANY_RELAY } from "./sites.js";
 
 /** @import { Post, Relays } from "./api.js" */
@@ -47,6 +48,7 @@ export class Failover {
   #owner;
   #gate;
   #configuration;
+  #platform;
   /** @type {Relays} */
   #relays = { version: 0 };
   /** @type {Connection[]} */
@@ -61,10 +63,11 @@ export class Failover {
   #firstChoice;
 
   /** @param {Owner} owner @param {Gate} gate @param {RTCConfiguration} configuration */
-  constructor(owner, gate, configuration) {
+  constructor(owner, gate, configuration, platform = new Platform()) {
     this.#owner = owner;
     this.#gate = gate;
     this.#configuration = configuration;
+    this.#platform = platform;
   }
 
   /** Whether the relay that we send to has lately answered. A hidden page looks only once a second. */
@@ -75,6 +78,11 @@ export class Failover {
   /** Whether that relay has lately sent media or feedback, which it does only for the client that has the seat. */
   get served() {
     return this.active !== undefined && performance.now() - this.active.fedAt <= DEAF_MS;
+  }
+
+  /** The connections to the room's primary relay and to its standby, whether or not they are up. */
+  get named() {
+    return [this.#relays.primary, this.#relays.standby].flatMap((post) => this.#connectionTo(post) ?? []);
   }
 
   get everConnected() {
@@ -136,7 +144,7 @@ export class Failover {
 
   /** @param {Post} post */
   #connect(post) {
-    const connection = new Connection(post, this.#gate);
+    const connection = new Connection(post, this.#gate, this.#platform);
     connection.keep((sdp) => this.#owner.offer(post.node, sdp), this.#configuration, () => this.#lost(connection));
     return connection;
   }
@@ -224,6 +232,7 @@ export class Failover {
     this.#movedAt = performance.now();
     if (from) from.leftAt = this.#movedAt;
     from?.send(null);
+    if (!this.#platform.gated) from?.playOnly([]); // A native stack plays every connection's audio, and only `active` is guarded.
     this.#owner.moved();
   }
 }

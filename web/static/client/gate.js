@@ -31,6 +31,7 @@ export class Gate {
 
   /** Starts the worker, which lets nobody through until admit. */
   open() {
+    if (typeof Worker !== "function") return;
     const url = URL.createObjectURL(new Blob([`(${work})()`], { type: "text/javascript" }));
     this.#worker = new Worker(url);
     this.#worker.onerror = () => (this.#failed = true);
@@ -39,6 +40,9 @@ export class Gate {
 
   /** Puts a slot's receiver behind the gate. It throws if the browser cannot. @param {RTCRtpReceiver} receiver @param {number} slot */
   guard(receiver, slot) {
+    if (typeof Worker !== "function" || typeof RTCRtpScriptTransform !== "function") {
+      throw new Error("it lacks RTCRtpScriptTransform or Worker; a Speaker that is given the option platform does without them");
+    }
     if (!this.#worker || this.#failed) throw new Error("the page's Content-Security-Policy must allow worker-src blob:");
     receiver.transform = new RTCRtpScriptTransform(this.#worker, { slot, kind: receiver.track.kind });
   }

@@ -15,5 +15,6 @@ export { Timeline } from "./timeline.js";
 
 /** @typedef {import("./activity.js").Link} Link */
 /** @typedef {import("./devices.js").Source} Source */
+/** @typedef {import("./platform.js").PlatformOptions} PlatformOptions */
 /** @typedef {import("./seats.js").Seat} Seat */
 /** @typedef {import("./timeline.js").Tile} Tile */

@@ -7,6 +7,7 @@ import { Adapter, Download, LEAST_CUSHION_S, pace } from "./player/adapt.js";
 import { ServiceClock } from "./player/clock.js";
 import { Edges, NoFeed, sleep } from "./player/edges.js";
 import { parsePlaylist, parseRenditions } from "./player/playlist.js";
+import { SizeLimit } from "./player/size.js";
 import { Timeline } from "./timeline.js";
 
 /** @typedef {import("./player/playlist.js").Rendition} Rendition */
@@ -49,6 +50,7 @@ export class Player {
   timeline;
 
   #video;
+  #size;
   #access;
   #edges;
   #clock;
@@ -86,8 +88,11 @@ export class Player {
    * @param {object} [options]
    * @param {boolean} [options.replay] Plays from the feed's start, as the player of an ended room always does.
    * @param {import("./player/access.js").TokenSource} [options.token] For a private room. A function is called before each expiry.
+   * @param {number} [options.maxHeight] See the property.
    */
-  constructor(video, edges, room, { replay = false, token } = {}) {
+  constructor(video, edges, room, { replay = false, token, maxHeight } = {}) {
+    this.#size = new SizeLimit(video);
+    this.maxHeight = maxHeight;
     const { signal } = this.#stop;
     this.#video = video;
     this.timeline = new Timeline(video);
@@ -101,6 +106,20 @@ export class Player {
     video.addEventListener("error", () => this.#interrupt(), { signal });
     video.addEventListener("loadedmetadata", () => this.#resume(), { signal });
     video.addEventListener("seeking", () => this.#followSeek(), { signal });
+  }
+
+  /**
+   * The tallest picture to take, in pixels, or 0 for sound alone. If it is undefined, the video element's size decides.
+   * It may be changed during play. A browser that plays the feed by itself chooses by itself.
+   */
+  get maxHeight() {
+    return this.#size.maxHeight;
+  }
+
+  set maxHeight(pixels) {
+    const valid = pixels === undefined || (typeof pixels === "number" && pixels >= 0);
+    if (!valid) throw new TypeError(`maxHeight must be a number of pixels, 0 for sound alone, or undefined, and not ${pixels}`);
+    this.#size.maxHeight = pixels;
   }
 
   /**
@@ -288,6 +307,7 @@ export class Player {
    * @param {number} from
    */
   async #fill(from) {
+    this.#adapter.limit(this.#size);
     const [video, source, first] = [this.#video, new MediaSource(), this.#adapter.rendition];
     this.#attach(URL.createObjectURL(source));
     await once(source, "sourceopen");
@@ -308,6 +328,7 @@ export class Player {
       if (buffer.buffered.length && buffer.buffered.start(0) < video.currentTime - 2 * BEHIND_S) {
         buffer.remove(0, video.currentTime - BEHIND_S);
       } else if (next && this.#next.segment < Math.max(from, video.currentTime) + AHEAD_S) {
+        this.#adapter.limit(this.#size);
         const chosen = this.#adapter.choose(this.#buffered, this.#starved, now());
         // Only a segment's first part opens with a keyframe. A move up can wait for the next, and a move down cannot.
         const begun = this.#next.part ? this.rendition : undefined;

@@ -127,9 +127,9 @@ export class Room extends Emitter {
 }
 
 /** @param {SeatState} seat @param {SeatEvent} event @returns {SeatState} */
-function changed(seat, { op, speaker, name, user, mutes, backstage, video_muted }) {
+function changed(seat, { op, version, speaker, name, user, mutes, backstage, video_muted }) {
   switch (op) {
-    case "join": return { speaker, name, user, mutes, backstage, video_muted };
+    case "join": return { speaker, name, since: version, user, mutes, backstage, video_muted };
     case "backstage": case "on_stage": return { ...seat, backstage: op === "backstage" };
     case "mute_video": case "unmute_video": return { ...seat, video_muted: op === "mute_video" };
     // A mute by the last host becomes the new one's own.

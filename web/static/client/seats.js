@@ -55,12 +55,25 @@ export class SeatView {
     if (event?.op === "camera_on" && this.#room.seats[event.seat]?.video === "off") this.#resumedAt[event.seat] = performance.now();
   }
 
-  /** Returns whom each slot may play. A relay enforces the same, but may be out of touch with the ledger. @returns {Admission[]} */
-  admissions() {
+  /**
+   * Returns whom each slot may play. A relay enforces the same, but may be out of touch with the ledger.
+   * @param {object} [which]
+   * @param {boolean} [which.unmutedOnly] A page plays no muted seat anyway, as it has no stream. A native stack plays all audio.
+   * @param {number} [which.seatedBy] Leaves out the speakers who took their seats after this version of the room.
+   * @returns {Admission[]}
+   */
+  admissions({ unmutedOnly, seatedBy = Infinity } = {}) {
     const room = this.#room;
     const getsBackstage = room.roleOf(this.#self) !== "guest" || room.seatOf(this.#self)?.backstage;
-    return room.seats.filter(({ speaker }) => speaker !== this.#self).map(({ speaker, backstage, video_muted }) =>
-      backstage && !getsBackstage ? {} : { audio: speaker, video: video_muted ? undefined : speaker });
+    return room.seats.filter(({ speaker }) => speaker !== this.#self).map(({ speaker, since = 0, backstage, mutes, video_muted }) => {
+      const withheld = (backstage && !getsBackstage) || (mutes && unmutedOnly) || since > seatedBy;
+      return withheld ? {} : { audio: speaker, video: video_muted ? undefined : speaker };
+    });
+  }
+
+  /** The version of the room by which all the other speakers had their seats. */
+  get seatedBy() {
+    return Math.max(0, ...this.#room.seats.map(({ speaker, since = 0 }) => (speaker === this.#self ? 0 : since)));
   }
 
   /** @param {Connection | undefined} active @param {boolean} offAir Our own choice, which the room may not have yet. @returns {Seat[]} */

@@ -10,3 +10,4 @@ export { readToken } from "./tokens.js";
 export { verifyWebhook } from "./webhooks.js";
 
 /** @typedef {import("./tokens.js").Claims} Claims */
+/** @typedef {import("./transport.js").Transport} Transport */

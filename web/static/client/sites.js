@@ -1,6 +1,7 @@
 // Which of a cell's sites a speaker uses, where the cell has relays in several regions.
 
 /** @import { Post, Relays, RelaySite, Sites } from "./api.js" */
+/** @import { Platform } from "./platform.js" */
 
 // A browser repeats a probe after 250 ms and after 750. Without an answer by this time, UDP is blocked.
 const PROBE_MS = 1000;
@@ -14,6 +15,7 @@ export class Locator {
   wanted;
 
   #place;
+  #platform;
   /** @type {Relays} */
   #home = { version: 0 };
   /** @type {Sites} */
@@ -23,9 +25,13 @@ export class Locator {
   #probing = false;
   #placed = 0;
 
-  /** @param {(relays: Relays, site?: string) => void} place Is called with the relays to use, whenever they may have changed. */
-  constructor(place) {
+  /**
+   * @param {(relays: Relays, site?: string) => void} place Is called with the relays to use, whenever they may have changed.
+   * @param {Platform} platform
+   */
+  constructor(place, platform) {
     this.#place = place;
+    this.#platform = platform;
   }
 
   /** @param {{relays?: Relays, sites?: Sites}} signal */
@@ -62,7 +68,7 @@ export class Locator {
   async #probe() {
     if (this.#probing) return;
     this.#probing = true;
-    this.site = await nearest(this.#sites.list.filter((site) => this.#usable(site)));
+    this.site = await nearest(this.#sites.list.filter((site) => this.#usable(site)), this.#platform);
     this.#probing = false;
     this.#update();
   }
@@ -76,11 +82,11 @@ export class Locator {
 
 /**
  * Returns the name of the site that answers first, or "" if none does. Each relay stands in for a STUN server.
- * @param {RelaySite[]} sites @returns {Promise<string>}
+ * @param {RelaySite[]} sites @param {Platform} platform @returns {Promise<string>}
  */
-async function nearest(sites) {
+async function nearest(sites, platform) {
   if (sites.length === 1) return sites[0].name ?? "";
-  const peers = sites.map(({ probes = [] }) => new RTCPeerConnection({ iceServers: [{ urls: probes.map((at) => `stun:${at}`) }] }));
+  const peers = sites.map(({ probes = [] }) => platform.newPeer({ iceServers: [{ urls: probes.map((at) => `stun:${at}`) }] }));
   try {
     const answers = peers.map((peer, i) => new Promise((done) => {
       peer.onicecandidate = ({ candidate }) => candidate?.candidate.includes(" typ srflx") && done(sites[i].name ?? "");

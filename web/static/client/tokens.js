@@ -1,6 +1,6 @@
 // Tokens, which the service signs. See Control for how to get one.
 
-import { Refusal } from "./errors.js";
+import { Failure, Refusal } from "./errors.js";
 
 /**
  * @typedef {object} Claims What a token says of its holder.
@@ -19,7 +19,9 @@ import { Refusal } from "./errors.js";
  */
 export function readToken(token) {
   try {
-    const { exp, ...claims } = JSON.parse(new TextDecoder().decode(fromBase64(token.split(".")[1])));
+    // React Native has no TextDecoder, so the UTF-8 is decoded as a URI's.
+    const escaped = Array.from(fromBase64(token.split(".")[1]), (byte) => `%${hex(byte)}`).join("");
+    const { exp, ...claims } = JSON.parse(decodeURIComponent(escaped));
     return { ...claims, expires: new Date(1000 * exp) };
   } catch {
     throw new Refusal("unauthorized", "the token is malformed");
@@ -33,5 +35,10 @@ export function fromBase64(text) {
 
 /** Returns 128 random bits as 32 hex digits. Unlike crypto.randomUUID, it also works on a page without HTTPS. */
 export function randomText() {
-  return Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
+  if (!globalThis.crypto?.getRandomValues) {
+    throw new Failure("unsupported", "crypto.getRandomValues is missing; in React Native, import react-native-get-random-values first");
+  }
+  return Array.from(crypto.getRandomValues(new Uint8Array(16)), hex).join("");
 }
+
+const hex = (/** @type {number} */ byte) => byte.toString(16).padStart(2, "0");

@@ -1,10 +1,15 @@
 {{- if lt (int .Values.control.replicas) 3 }}{{ fail "control.replicas must be at least 3" }}{{ end }}
+{{- if not (has (include "kiteline.members" (list $)) (list "3" "5")) }}{{ fail "control.members must be 3 or 5" }}{{ end }}
+{{- $apiNodes := int (include "kiteline.replicas" (list $ "api")) }}
+{{- if and $apiNodes .Values.control.publicURL (not .Values.api.publicURL) }}
+{{- fail "clients are sent to the API nodes, so set api.publicURL too" }}
+{{- end }}
 {{- if not (and .Values.control.storage .Values.store.storage) }}{{ fail "control nodes and stores need storage" }}{{ end }}
 {{- if or .Values.mixer.storage .Values.edge.storage }}{{ fail "mixers and edges take no storage" }}{{ end }}
 
-{{- range $role := list "control" "store" "relay" "mixer" "edge" }}
+{{- range $role := without (list "control" "api" "store" "relay" "mixer" "edge") (ternary "" "api" (gt $apiNodes 0)) }}
 {{- $own := get $.Values $role }}{{ $it := list $ $role }}{{ $named := include "kiteline.named" $it }}
-{{- $kind := ternary "StatefulSet" "Deployment" (eq $named "true") }}{{ $replicas := $own.replicas }}
+{{- $kind := ternary "StatefulSet" "Deployment" (eq $named "true") }}{{ $replicas := int (include "kiteline.replicas" $it) }}
 {{- if and $.Values.autoscaling.prometheus $own.maxReplicas }}{{/* An upgrade keeps the count that autoscaling has chosen. */}}
 {{- $replicas = lookup "apps/v1" $kind $.Release.Namespace (include "kiteline.name" $it) | dig "spec" "replicas" $replicas }}
 {{- end }}
@@ -18,7 +23,7 @@ spec:
   serviceName: {{ include "kiteline.name" (list $ "nodes") }}
   {{- /* No control node is ready before the others have started. */}}
   podManagementPolicy: Parallel
-  {{- /* With that policy, a rolling update would stop a second pod while one is down. See "Upgrading the chart" in docs/deploying.md. */}}
+  {{- /* With that policy, a rolling update would stop a second pod while one is down. See "Upgrading the chart" in docs/operations/deploying.md. */}}
   updateStrategy: {type: OnDelete}
   {{- else }}
   minReadySeconds: 5

@@ -8,7 +8,7 @@ spec:
   selector: {app.kubernetes.io/name: kiteline, app.kubernetes.io/instance: {{ .Release.Name }}}
   ports: [{name: mesh, port: 7000}]
 
-{{- range $role := list "control" "edge" }}
+{{- range $role := without (list "control" "api" "edge") (ternary "api" "" (eq (include "kiteline.replicas" (list $ "api")) "0")) }}
 {{- $service := (get $.Values $role).service }}
 ---
 apiVersion: v1

@@ -15,6 +15,7 @@ type budget struct {
 	// yields is the most of a segment that goes to a burst of the audio.
 	yields int
 
+	inherited     int // what an earlier codec has overdrawn of the first segment
 	owed, yielded int // to the audio: for the present job, and in the present segment
 	unspent       int // of the present segment
 	left          int // frames to its end, the present one included
@@ -38,10 +39,10 @@ func newBudget(f job.Format) budget {
 }
 
 // begin takes a frame that has left frames to the end of its segment, itself included.
-// An encoder that starts in mid-segment gets only its frames' share.
+// An encoder that starts in mid-segment gets only its frames' share, less what it has inherited.
 func (b *budget) begin(left int) {
 	if left >= b.left {
-		b.unspent, b.passed, b.yielded = left*b.perFrame, 0, 0
+		b.unspent, b.inherited, b.passed, b.yielded = left*b.perFrame-b.inherited, 0, 0, 0
 	}
 	paid := min(b.owed, b.yields-b.yielded)
 	b.left, b.unspent, b.yielded, b.owed = left, b.unspent-paid, b.yielded+paid, 0

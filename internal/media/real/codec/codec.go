@@ -68,6 +68,9 @@ func (c *compositor) do(j job.Job) (err error) {
 		if c.encoder, err = c.lib.newEncoder(j.Rungs); err != nil {
 			return err
 		}
+		for i, size := range j.Overdraft[:min(len(j.Overdraft), len(j.Rungs))] {
+			c.encoder.rungs[i].budget.inherited = int(size)
+		}
 	}
 	if err := c.encodeAudio(j.Samples()); err != nil {
 		return err

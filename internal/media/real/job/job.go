@@ -47,6 +47,8 @@ type Job struct {
 	Rungs []Format // the same in all of a codec's jobs. The first is the canvas.
 	// Left counts the scenes from the job's first to the end of its segment.
 	Left int
+	// Overdraft is that of the part before. Only a new codec needs it, since another has counted that part itself.
+	Overdraft feed.Overdraft
 	// Audio is whole blocks, from PackSamples, or nothing. The last BlocksAhead get no frames, and are likely to open the next job's.
 	Audio  []byte
 	Scenes []Scene

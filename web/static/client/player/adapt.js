@@ -66,6 +66,8 @@ export class Download {
 export class Adapter {
   #renditions;
   #level;
+  /** The best level that the viewer has a use for. */
+  #top;
   #bits = 0;
   #seconds = 0;
   #loweredAt = -Infinity;
@@ -81,6 +83,14 @@ export class Adapter {
     this.#renditions = renditions;
     this.#probedAt = now;
     this.#level = this.#smallestVideo;
+    this.#top = renditions.length - 1;
+  }
+
+  /** Sets the best rendition to take, whatever the link carries. @param {import("./size.js").SizeLimit} size */
+  limit(size) {
+    if (this.#top < this.#smallestVideo) this.#level = this.#smallestVideo; // The link was not why the picture was given up.
+    this.#top = size.topOf(this.#renditions);
+    this.#level = Math.min(this.#level, this.#top);
   }
 
   get rendition() {
@@ -125,7 +135,7 @@ export class Adapter {
     while (this.#level > least && !fits(this.#level, DOWN)) [this.#level, this.#loweredAt] = [this.#level - 1, now];
     // Parts of audio alone are too small to measure a link by, so only a probe brings the picture back.
     const steady = this.#seconds && this.rendition.video && now - this.#loweredAt > SETTLE_S && buffered > this.cushion / 2;
-    while (steady && this.#level + 1 < this.#renditions.length && fits(this.#level + 1, UP)) this.#level++;
+    while (steady && this.#level < this.#top && fits(this.#level + 1, UP)) this.#level++;
     return this.rendition;
   }
 
@@ -160,7 +170,7 @@ export class Adapter {
    * @param {number} now
    */
   probe(buffered, now) {
-    const better = this.#renditions[this.#level + 1];
+    const better = this.#level < this.#top ? this.#renditions[this.#level + 1] : undefined;
     const due = now - Math.max(this.#probedAt, this.#loweredAt) > this.#probeGap && buffered > this.cushion / 2;
     if (!better || !due || (this.rendition.video && this.#rate < better.bandwidth / 2)) return undefined;
     [this.#probedAt, this.#probeGap] = [now, Math.min(2 * this.#probeGap, LAST_PROBE_S)];

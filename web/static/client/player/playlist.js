@@ -6,6 +6,8 @@
  * @property {string} type For a SourceBuffer.
  * @property {number} bandwidth Its peak, in bits a second.
  * @property {boolean} video
+ * @property {number} width Its picture's, or 0.
+ * @property {number} height
  *
  * @typedef {object} Playlist
  * @property {number} segments How many whole segments the feed has,
@@ -30,7 +32,8 @@ export function parseRenditions(text) {
     const video = rest.includes("RESOLUTION=");
     const types = [codecs, codecs.toLowerCase()].map((spelling) => `${video ? "video" : "audio"}/mp4; codecs="${spelling}"`);
     const type = types.find((type) => MediaSource.isTypeSupported(type));
-    return type ? [{ folder, type, bandwidth: Number(bandwidth), video }] : [];
+    const [width, height] = /RESOLUTION=(\d+)x(\d+)/.exec(rest)?.slice(1).map(Number) ?? [0, 0];
+    return type ? [{ folder, type, bandwidth: Number(bandwidth), video, width, height }] : [];
   }).sort((a, b) => a.bandwidth - b.bandwidth);
 }
 
