@@ -119,6 +119,7 @@ func (l *Link) Acks(now clock.Time, f rtc.TransportFeedback) {
 	}
 	log.interval += (min(now.Sub(log.heard), rtc.Patience) - log.interval) / 16
 	log.heard, log.margin = now, log.margin-log.margin/marginDecay
+	var newest time.Duration // the age of the last packet that has arrived
 	for seq := first; f.Count > 0 && seq < log.next; seq++ {
 		e := log.entry(seq)
 		if _, arrived := f.Next(); !arrived {
@@ -129,7 +130,12 @@ func (l *Link) Acks(now clock.Time, f rtc.TransportFeedback) {
 		if e.status == lost && (l.formats.padding != 0 || e.sentAt.Age(now) < 2*rtt) {
 			log.margin = min(log.margin+rtt/marginGrowth, rtt)
 		}
-		e.status = acknowledged
+		e.status, newest = acknowledged, e.sentAt.Age(now)
+	}
+	// The first feedback comes before a report has measured the path. By the default RTT, all that is on its way over a longer
+	// path would count as lost, and its retransmission would spend the budget that real losses need.
+	if !l.measured {
+		rtt = max(rtt, newest)
 	}
 	// While the budget is spent the packets stay unjudged, so that those which were lost get their turn.
 	budget := &l.budget

@@ -66,6 +66,7 @@ type Link struct {
 	repeats []request  // for later ticks
 	// The smoothed RTT, and the least.
 	rtt, leastRTT time.Duration
+	measured      bool          // rtt is the path's own, and no longer the default
 	tick          time.Duration // the length of the last tick
 	slots         Slots
 	audio         audioNeed
@@ -100,7 +101,12 @@ func New(out *Outbox, slots Slots, agreed *rtc.Formats) Link {
 }
 
 // SetRTT takes the path's smoothed RTT, and its least.
-func (l *Link) SetRTT(smoothed, least time.Duration) { l.rtt, l.leastRTT = smoothed, least }
+func (l *Link) SetRTT(smoothed, least time.Duration) {
+	l.rtt, l.leastRTT, l.measured = smoothed, least, true
+}
+
+// ForgetRTT goes back to the default RTT, for a listener who has moved to another network.
+func (l *Link) ForgetRTT() { l.rtt, l.measured = capture.DefaultRTT, false }
 
 // RTT returns the smoothed RTT.
 func (l *Link) RTT() time.Duration { return l.rtt }
