@@ -23,7 +23,7 @@ HELM := bin/tools/_helm
 # The type checker, and the stock players of the end-to-end tests.
 WEB_TOOLS := web/node_modules/.package-lock.json
 # Cells must be able to upgrade with no stop from the last release.
-PREVIOUS := e6d77022
+PREVIOUS := 8443550d
 PREVIOUS_BUILD := bin/tools/previous-$(PREVIOUS)/kiteline
 # With the release made first, the tests of installing find its packages compiled.
 E2E_NEEDS := build release tools modules $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(NODE_WEBRTC) $(FFMPEG_WHIP) $(HELM) $(PREVIOUS_BUILD)

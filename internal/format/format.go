@@ -29,36 +29,36 @@ import "fmt"
 //	   Placements list their sources.
 //	7  The layout of format 6, with fields that every node must enforce: ladders, layouts, users, backstage and private rooms.
 //	8  A store's overflow file. Fields that say who made a key, a token or a restream, and which disk a store has.
-//	9  A room's quarantine: its streams in packet logs, and its tracks in bundles and addenda. Quorums of two zones.
-//	   Interim records in a relay's tail.
+//	9  A room's quarantine: its streams in packet logs, and its tracks in bundles and addenda.
+//	10 Quorums of two zones. Interim records in a relay's tail.
 //	   A commit log for each mixer: its keys, the tenures in heads, and directories in packs.
 //
 // Each node marks its own disk with the format of the ledger.
-const Version = 9
+const Version = 10
 
 // These are the formats from which a cell may use what an older node would misread.
 const (
 	// Quarantine is for streams and tracks of unverified media, which an older relay could forward and an older mixer would drop.
 	Quarantine = 9
 	// InterimRecords is for a relay's records of the packets that await their verdicts, which an older relay would forward.
-	InterimRecords = 9
+	InterimRecords = 10
 	// Claims is for invitations that name the host who made them, and for asking relays which client has connected.
 	Claims = 9
 	// MessageAnswers is for answers to timed messages that are kept apart, where an older node would not look for them.
 	MessageAnswers = 9
 	// ZoneQuorums is for a store's note that it has audited its packs under the cell's zones. An older node may still
 	// acknowledge a pack or a change that is in one zone, and would take a superblock with that note for a damaged one.
-	ZoneQuorums = 9
+	ZoneQuorums = 10
 	// APINodes is for control nodes that leave planning and presence to the members, which an older member would not do for them.
-	APINodes = 9
+	APINodes = 10
 	// CommitLogs is for mixers that commit to logs. An older control node would acknowledge a revocation without asking the mixer,
 	// and an older edge would refuse a head that names a log.
-	CommitLogs = 9
+	CommitLogs = 10
 )
 
 // Rolling is the format of the last release, whose cells this binary joins while they run. The ledger keeps that format until every
 // node has been upgraded. The nodes of an older cell must all stop, and the first control node to start raises the format at once.
-const Rolling = 8
+const Rolling = 9
 
 // Check returns an error if version, the format of what, is too new for this binary.
 func Check(what string, version int) error {
