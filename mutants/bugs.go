@@ -17,17 +17,17 @@ var uninformedMixer = &mutant{
 	file: "internal/node/seats.go", old: "case self != nil && ", new: "case self != nil && n.Role != ledger.Mixer && ",
 }
 
-// format8Mixer commits heads, as a mixer does until its cell's upgrade from format 8 is finished.
-var format8Mixer = &mutant{file: "internal/mixer/publish/service.go", old: ".Format < format.CommitLogs", new: ".Format <= format.Version"}
+// format9Mixer commits heads, as a mixer does until its cell's upgrade from format 9 is finished.
+var format9Mixer = &mutant{file: "internal/mixer/publish/service.go", old: ".Format < format.CommitLogs", new: ".Format <= format.Version"}
 
-// uninformedFormat8Mixer is both of those.
-var uninformedFormat8Mixer = &mutant{file: uninformedMixer.file, old: uninformedMixer.old, new: uninformedMixer.new, also: format8Mixer}
+// uninformedFormat9Mixer is both of those.
+var uninformedFormat9Mixer = &mutant{file: uninformedMixer.file, old: uninformedMixer.old, new: uninformedMixer.new, also: format9Mixer}
 
-// trustingMixer is an uninformedFormat8Mixer that also never refuses a part by itself: it makes no seat check, and keeps
+// trustingMixer is an uninformedFormat9Mixer that also never refuses a part by itself: it makes no seat check, and keeps
 // its parts when it hears of a revocation. After a cut, either would come before the first commit of a part that is stale.
 var trustingMixer = &mutant{
 	file: "internal/mixer/publish/seatcheck.go", old: "if p.checking || ", new: "if true || ",
-	also: &mutant{file: "internal/mixer/publish/publish.go", old: "f != nil && rev > f.seatsRev", new: "false", also: uninformedFormat8Mixer},
+	also: &mutant{file: "internal/mixer/publish/publish.go", old: "f != nil && rev > f.seatsRev", new: "false", also: uninformedFormat9Mixer},
 }
 
 var mutants = []mutant{
@@ -40,13 +40,13 @@ var mutants = []mutant{
 		also: uninformedMixer,
 	},
 	{
-		// This and the next two are bugs of format 8's commit. Parts are published although someone was kicked or muted
+		// This and the next two are bugs of format 9's commit. Parts are published although someone was kicked or muted
 		// after they were mixed. Neither their commit nor a seat check compares the seats.
 		name: "no-seat-fence", scenario: "stale-seats.yaml", breaks: "absent",
 		file: "internal/mixer/publish/seatcheck.go",
 		old:  "return f.parts[i].SeatsRev",
 		new:  "return ledger.AnySeats",
-		also: uninformedFormat8Mixer,
+		also: uninformedFormat9Mixer,
 	},
 	{
 		// The commit's compare is missing, where it is the last defence.
@@ -64,7 +64,7 @@ var mutants = []mutant{
 		file: "internal/ledger/commit.go",
 		old:  "Unchanged(head, a.From), ",
 		new:  "",
-		also: format8Mixer,
+		also: format9Mixer,
 	},
 	{
 		// A store acknowledges a pack at once, and writes and syncs it afterwards.

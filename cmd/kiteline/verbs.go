@@ -121,9 +121,7 @@ func (c *roomShowCmd) Run(ctx context.Context) error {
 			fmt.Fprintln(w)
 			printSeats(w, seating{r.State, r.Presence})
 			fmt.Fprintf(w, "\nFEED\n%s\n", strings.Join(r.Feeds, "\n"))
-			if len(r.AdaptiveFeeds) > 0 { // A node of 0.7.0 names none.
-				fmt.Fprintf(w, "\nADAPTIVE FEED, FOR PLAYERS\n%s\n", strings.Join(r.AdaptiveFeeds, "\n"))
-			}
+			fmt.Fprintf(w, "\nADAPTIVE FEED, FOR PLAYERS\n%s\n", strings.Join(r.AdaptiveFeeds, "\n"))
 		})
 }
 

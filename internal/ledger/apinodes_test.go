@@ -2,7 +2,7 @@ package ledger
 
 import "testing"
 
-// A client of 0.7.0 knows only the URLs in a room's `control`, and keeps them for the whole show.
+// A client of 0.8.0 knows only the URLs in a room's `control`, and keeps them for the whole show.
 func TestNoListedURLsDependOnOneNodeOrOneZone(t *testing.T) {
 	members := []Node{{Name: "m0", Zone: "a"}, {Name: "m1", Zone: "b"}, {Name: "m2", Zone: "c"}}
 	for why, apiNodes := range map[string][]Node{

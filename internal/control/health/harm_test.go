@@ -70,8 +70,8 @@ func TestSlightHarmIsRiddenOutForSecondsAndSevereHarmIsNot(t *testing.T) {
 			r.late("relay-1", 30*ms, 8)
 			r.late("relay-2", 30*ms, 8)
 		}, true},
-		"a relay of format 8 is late":      {"relay-0", func(r *rig) { r.reports["relay-0"].Lateness = 120 * ms }, false},
-		"a relay of format 8 is very late": {"relay-0", func(r *rig) { r.reports["relay-0"].Lateness = 200 * ms }, true},
+		"a relay of format 9 is late":      {"relay-0", func(r *rig) { r.reports["relay-0"].Lateness = 120 * ms }, false},
+		"a relay of format 9 is very late": {"relay-0", func(r *rig) { r.reports["relay-0"].Lateness = 200 * ms }, true},
 		"a mixer misses its deadlines":     {"mixer-0", func(r *rig) { r.reports["mixer-0"].Lateness = 700 * ms }, false},
 		"a mixer misses them by far":       {"mixer-0", func(r *rig) { r.reports["mixer-0"].Lateness = time.Second }, true},
 	} {

@@ -14,7 +14,7 @@ import (
 )
 
 // A headCommitter writes each room's head to the ledger with each of its packs, and compares the room's revocations there.
-// It is the only committer that a cell of format 8 can use. This file, proposal.go and seatcheck.go serve it alone.
+// It is the only committer that a cell of format 9 can use. This file, proposal.go and seatcheck.go serve it alone.
 type headCommitter struct{ p *Publisher }
 
 func (c headCommitter) claims(clock.Time) []Job { return c.p.claims() }

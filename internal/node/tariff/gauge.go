@@ -44,7 +44,7 @@ const (
 type Speed struct {
 	// Now is for admitting rooms.
 	Now float64 `json:"now"`
-	// Guests is for admitting guests. It rises with Now, and follows only a fall that lasts. It is zero on a node of format 8.
+	// Guests is for admitting guests. It rises with Now, and follows only a fall that lasts. It is zero on a node of format 9.
 	Guests float64 `json:"guests,omitempty"`
 	// Best is the most that Now has been. It is for placement, so that the rooms of a node that dies always have somewhere to go.
 	Best float64 `json:"best"`

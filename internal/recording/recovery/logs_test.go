@@ -185,7 +185,7 @@ func forkAfterLostClaim(t *testing.T, announced, late string) *cell {
 	return c
 }
 
-func TestARecoveryStopsAtALatePackOfALostClaimOfFormat8(t *testing.T) {
+func TestARecoveryStopsAtALatePackOfALostClaimOfFormat9(t *testing.T) {
 	for _, late := range []string{"X", "XY"} {
 		c := forkAfterLostClaim(t, "e", late)
 		got := fmt.Sprint(c.recovery().run(t.Context()))
@@ -205,7 +205,7 @@ func TestARecoveryFollowsTwoMixersOfOneEpochThatAgree(t *testing.T) {
 }
 
 // The packs are the same whichever of the two mixers lost its claim.
-func TestAForcedRecoveryServesNeitherVersionAfterALatePackOfALostClaimOfFormat8(t *testing.T) {
+func TestAForcedRecoveryServesNeitherVersionAfterALatePackOfALostClaimOfFormat9(t *testing.T) {
 	bug := knownbug.Expect(t, "Until an upgrade is finished, a recovery just after a cold start may not know a room's last parts")
 	c := forkAfterLostClaim(t, "e", "X")
 	for range 2 { // A second recovery knows no better.
@@ -225,7 +225,7 @@ func TestAForcedRecoveryServesNeitherVersionAfterALatePackOfALostClaimOfFormat8(
 
 // The ledger has lost the placement too, and the room stays with its former mixer. The packs are those of an ordinary failover,
 // in which the former mixer's last part was never committed, and its successor's first was announced.
-func TestARecoveryIgnoresALatePackOfALostClaimOfFormat8AndOfALaterEpoch(t *testing.T) {
+func TestARecoveryIgnoresALatePackOfALostClaimOfFormat9AndOfALaterEpoch(t *testing.T) {
 	bug := knownbug.Expect(t, "Until an upgrade is finished, a recovery just after a cold start may not know a room's last parts")
 	c := newCell(t)
 	c.publish("live", "ab")

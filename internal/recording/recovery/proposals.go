@@ -23,7 +23,7 @@ func latestFirst(a, b proposal) int {
 // followProposals advances a recording to its latest proposal whose parts were saved. That is the last one of the last epoch.
 // It includes all that was committed, and at most some parts that were about to be.
 //
-// An epoch has one writer, unless a cold start at format 8 has lost a claim and the epoch was given out again. If two writers then
+// An epoch has one writer, unless a cold start at format 9 has lost a claim and the epoch was given out again. If two writers then
 // differ in a part, nothing says which version viewers got. The recording then ends before that part, and lists the two as rivals.
 func (inv *inventory) followProposals(ctx context.Context, r *recording, entries []pack.Entry) error {
 	proposals, err := inv.readProposals(ctx, r.head, entries)

@@ -16,7 +16,7 @@ import (
 const InterimLife = (keptGenerations - 1) * generationTime
 
 // notAPacket opens each interim record in the tail that has no payload. It reads as the size of a packet that is cut short, so a relay
-// of format 8 skips the record. That relay takes any other for a packet. See journal/bugs/an-older-relay-handed-in-withdrawals.md.
+// of format 9 skips the record. That relay takes any other for a packet. See journal/bugs/an-older-relay-handed-in-withdrawals.md.
 const notAPacket = "\xff\xff"
 
 // Interim writes one of the relay's own interim records to the tail.

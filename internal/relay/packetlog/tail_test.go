@@ -140,7 +140,7 @@ func TestADeathBetweenARoundsTwoWritesCostsTheTailOnlyThatRoundsWatermark(t *tes
 	}
 }
 
-// A relay may die and go back to format 8, whose tail has no interim records. That build restores each run that opens with a packet.
+// A relay may die and go back to format 9, whose tail has no interim records. That build restores each run that opens with a packet.
 func TestAnOlderRelayFindsOnlyWholePacketsAmongTheInterimRecords(t *testing.T) {
 	dir := t.TempDir()
 	l := newTailed(dir, 1, 0)

@@ -34,7 +34,7 @@ type Report struct {
 	// control node heartbeats. It grows with every moment in a node whose loop is stuck.
 	Lateness time.Duration `json:"lateness,omitempty"`
 	// LatePercent is the share of the last second's packets that a relay's slowest loop held for longer than [LatePacket].
-	// It is nil on a relay of format 8.
+	// It is nil on a relay of format 9.
 	LatePercent *int `json:"late_percent,omitempty"`
 	// Relayed is a relay's room clock, and Composed how many parts a mixer has composed. See [room.Position].
 	Relayed  clock.Time `json:"relayed,omitempty"`
