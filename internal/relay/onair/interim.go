@@ -1,8 +1,6 @@
 package onair
 
 import (
-	"slices"
-
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/trunk"
@@ -18,22 +16,6 @@ type interim struct {
 	latest   clock.Time
 	verdict  room.Verdict
 	since    uint64 // Interval.Since, for a packet that is on air
-}
-
-// forecastOf returns a track's entry with the bounds that it would get if its connection ended now, which also use the sender's clock. The
-// first packets after a move have no other bounds for a moment. Without the forecast, the relay's death would quarantine those packets even
-// if their speaker has long been muted.
-func (s *settlement) forecastOf(t *track, i int) *entry {
-	if e := &t.entries[i]; s.ties.early.Sender == 0 || s.asNarrowAsItGets(e) {
-		return e
-	}
-	if s.forecast == nil {
-		queue, ended := *s.Queue, track{entries: slices.Clone(t.entries)}
-		queue.dateBySender(&ended, queue.ties.early, s.Conditions)
-		ended.narrow(queue.backlogAt != 0, s.Encoder)
-		s.forecast = ended.entries
-	}
-	return &s.forecast[i]
 }
 
 // stateInterim updates the interim departure of a waiting entry to the verdict on e, which is that entry's forecast.
