@@ -227,7 +227,7 @@ func TestARefusalWritesAFewHundredBytesWhateverItsRoomRemembers(t *testing.T) {
 		}
 		return w.KV.Do(ctx, txn)
 	})
-	err := w.Batcher.Decide(t.Context(), kv, w.Now, []*control.Request{join})
+	err := w.Batcher.Decide(t.Context(), kv, w.Clock, []*control.Request{join})
 	if err != nil || CodeOf(join) != api.BadRequest || written > 1000 {
 		t.Errorf("the join got %v (%v), and wrote %d bytes", join.Refusal, err, written)
 	}
@@ -247,7 +247,7 @@ func TestARoundOfTheLargestRoomsFitsInATransaction(t *testing.T) {
 		return w.KV.Do(ctx, txn)
 	})
 	w.HearRelays()
-	if err := w.Batcher.Decide(t.Context(), kv, w.Now, round); err != nil || !round[0].Answered || round[0].Refusal != nil {
+	if err := w.Batcher.Decide(t.Context(), kv, w.Clock, round); err != nil || !round[0].Answered || round[0].Refusal != nil {
 		t.Errorf("the first kick is %+v (%v)", round[0], err)
 	}
 }
@@ -318,7 +318,7 @@ func TestARequestThatWasAbandonedDuringTheReadIsNotWritten(t *testing.T) {
 		return w.KV.Do(ctx, txn)
 	})
 	w.HearRelays()
-	err := w.Batcher.Decide(t.Context(), kv, w.Now, []*control.Request{late, timely})
+	err := w.Batcher.Decide(t.Context(), kv, w.Clock, []*control.Request{late, timely})
 	if err != nil || late.Answered || timely.Event.Version != before.Seats.Version+1 {
 		t.Errorf("the late request is %+v, and the other %+v (%v)", late, timely, err)
 	}

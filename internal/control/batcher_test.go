@@ -57,7 +57,7 @@ func TestAChangeHappensOnceAndHasOneAnswer(t *testing.T) {
 			tries = append(tries, first, &second)
 		}
 		for open := rapid.Permutation(tries).Draw(rt, "order"); len(open) > 0; w.CatchUp() {
-			_ = w.Batcher.Decide(t.Context(), kv, w.Now, open[:min(len(open), 3)])
+			_ = w.Batcher.Decide(t.Context(), kv, w.Clock, open[:min(len(open), 3)])
 			open = slices.DeleteFunc(open, func(r *control.Request) bool { return r.Answered })
 		}
 		for _, txn := range kv.held {
@@ -202,7 +202,7 @@ func TestAnOpeningThatWasDecidedAloneDoesNotOutlastAMeeting(t *testing.T) {
 	w := NewWorld(t, Config{}, 1, 1)
 	kv, r := &meeting{KV: w.KV}, &control.Request{Room: "late", Open: &api.NewRoom{Engine: room.Synthetic}, Epoch: ledger.Alone}
 	for ; !r.Answered; w.CatchUp() {
-		_ = w.Batcher.Decide(t.Context(), kv, w.Now, []*control.Request{r})
+		_ = w.Batcher.Decide(t.Context(), kv, w.Clock, []*control.Request{r})
 	}
 	if CodeOf(r) != api.Unavailable {
 		t.Errorf("it gets %+v", r)
@@ -216,7 +216,7 @@ func TestAnOpeningOfAnotherEpochIsLookedForInTheCatalogFirst(t *testing.T) {
 		t.Fatal(err)
 	}
 	r := &control.Request{Room: "old", Open: &api.NewRoom{Engine: room.Synthetic}, Epoch: "another"}
-	if _ = w.Batcher.Decide(t.Context(), w.KV, w.Now, []*control.Request{r}); r.Catalog.Rev == 0 {
+	if _ = w.Batcher.Decide(t.Context(), w.KV, w.Clock, []*control.Request{r}); r.Catalog.Rev == 0 {
 		t.Errorf("it gets %+v", r.Refusal)
 	}
 }

@@ -101,7 +101,7 @@ func TestANodeWhoseMirrorIsBehindStillKnowsEachUser(t *testing.T) {
 	invite, ban := w.Changing(id, room.Invite, room.Nobody), w.Changing(id, room.BanUser, 3)
 	invite.Change.User.ID = "troll"
 	for _, r := range []*control.Request{invite, ban} {
-		if err := w.Batcher.Decide(t.Context(), w.KV, w.Now, []*control.Request{r}); err != nil || r.Event.User.ID != "troll" {
+		if err := w.Batcher.Decide(t.Context(), w.KV, w.Clock, []*control.Request{r}); err != nil || r.Event.User.ID != "troll" {
 			t.Fatalf("the %s gets %+v, %v, %v", r.Change.Op, r.Event, r.Refusal, err)
 		}
 	}

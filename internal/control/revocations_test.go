@@ -46,7 +46,7 @@ func (c *cutRoom) askToEnd() (room.Position, api.Code) { return c.ask(*c.end) }
 
 func (c *cutRoom) ask(r control.Request) (room.Position, api.Code) {
 	for ; !r.Answered; c.Pass(PlanInterval) {
-		if err := c.Batcher.Decide(c.Context(), c.KV, c.Now, []*control.Request{&r}); err != nil {
+		if err := c.Batcher.Decide(c.Context(), c.KV, c.Clock, []*control.Request{&r}); err != nil {
 			c.Fatal(err)
 		}
 	}

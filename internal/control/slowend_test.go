@@ -6,6 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/recording/catalog"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/api"
 )
 
@@ -32,7 +33,7 @@ func TestARoomWhoseEndIsWrittenAfterALaterOneIsListed(t *testing.T) {
 	must(f.operator.EndRoom(ctx, prompt))
 	readPage()
 	end := &Request{Room: slow, Key: "key", Change: room.Change{Op: room.End, By: room.Host}}
-	must(0, NewBatcher(s.cell, s.admission).Decide(ctx, f.kv, decided, []*Request{end}))
+	must(0, NewBatcher(s.cell, s.admission).Decide(ctx, f.kv, func() clock.Time { return decided }, []*Request{end}))
 	refused(t, api.Ended)(f.operator.Room(ctx, slow))
 	for readPage() > 0 {
 		if len(listed) > 3 {

@@ -35,7 +35,7 @@ func TestEventsThatWereNotQueuedCostNoneThatWere(t *testing.T) {
 			r.Change = room.Change{Op: room.Invite, By: room.Host, Operator: true, User: user(v)}
 			batcher := NewBatcher(s.cell, s.admission)
 			batcher.webhook = v > unqueued
-			must(0, batcher.Decide(ctx, f.kv, s.clock.Now(), []*Request{r}))
+			must(0, batcher.Decide(ctx, f.kv, s.clock.Now, []*Request{r}))
 			f.catchUp()
 		}
 		go s.callWebhook(ctx)

@@ -17,6 +17,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/api"
 	"kiteline.dev/kiteline/internal/wire/heartbeat"
 )
@@ -133,7 +134,7 @@ func TestAFullRoundOfTheLargestChangesFitsOneTransactionWithItsOutbox(t *testing
 		for _, id := range ids {
 			round = append(round, &Request{Room: id, Key: fmt.Sprint(key), Change: room.Change{Op: op, By: room.Host, User: troll}})
 		}
-		must(0, batcher.Decide(t.Context(), strictKV{f}, s.clock.Now(), round))
+		must(0, batcher.Decide(t.Context(), strictKV{f}, s.clock.Now, round))
 		if last := round[len(round)-1]; !last.Answered || last.Refusal != nil {
 			t.Fatalf("the last %s of a round gets %v", op, last.Refusal)
 		}
@@ -157,7 +158,7 @@ func TestOneRoomsBurstOfLargeChangesHoldsUpNoOtherRoom(t *testing.T) {
 	}
 	kick := &Request{Room: f.panel().id, Change: room.Change{Op: room.Kick, By: ada, Speaker: mo}}
 	for round := append(slices.Clone(all), kick); len(round) > 0; {
-		must(0, batcher.Decide(t.Context(), strictKV{f}, s.clock.Now(), round))
+		must(0, batcher.Decide(t.Context(), strictKV{f}, s.clock.Now, round))
 		if !round[0].Answered || !kick.Answered || kick.Refusal != nil {
 			t.Fatalf("after a round, its first request is %+v, and the kick %+v", round[0].Refusal, kick)
 		}
@@ -266,7 +267,8 @@ func BenchmarkTheOutbox(b *testing.B) {
 					id = f.panel().id // A room has a quota.
 				}
 				r := &Request{Room: id, Key: fmt.Sprint(made), Change: room.Change{Op: room.Spotlight, Speaker: ben, By: ada}}
-				if must(0, batcher.Decide(b.Context(), f.kv, s.clock.Now().Add(time.Duration(made)*time.Second), []*Request{r})); r.Refusal != nil {
+				now := func() clock.Time { return s.clock.Now().Add(time.Duration(made) * time.Second) }
+				if must(0, batcher.Decide(b.Context(), f.kv, now, []*Request{r})); r.Refusal != nil {
 					b.Fatal(r.Refusal)
 				}
 			}

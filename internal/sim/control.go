@@ -96,7 +96,7 @@ func (c *cell) serve(n *controlNode, t *task) {
 		for _, w := range n.waiting[:min(len(n.waiting), ledger.RoomsPerTxn)] {
 			batch = append(batch, w.request)
 		}
-		_ = n.batcher.Decide(ctx, kv, t.clock(), batch) // What is not answered goes into the next round.
+		_ = n.batcher.Decide(ctx, kv, t.clock, batch) // What is not answered goes into the next round.
 		n.waiting = slices.DeleteFunc(n.waiting, func(w ticket) bool {
 			if w.request.Answered {
 				c.acknowledge(t.process, w)

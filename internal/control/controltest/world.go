@@ -50,6 +50,12 @@ type World struct {
 	serial     int
 }
 
+// Clock returns Now.
+func (w *World) Clock() clock.Time { return w.Now }
+
+// At returns a clock that stands at a time.
+func At(t clock.Time) func() clock.Time { return func() clock.Time { return t } }
+
 // A Node sends its Report, unless it is Dead.
 type Node struct {
 	ledger.Node
@@ -203,7 +209,7 @@ func (w *World) Ask(requests ...*control.Request) {
 	}
 	for len(requests) > 0 {
 		w.CatchUp()
-		if err := w.Batcher.Decide(w.Context(), w.KV, w.Now, requests[:min(len(requests), ledger.RoomsPerTxn)]); err != nil {
+		if err := w.Batcher.Decide(w.Context(), w.KV, w.Clock, requests[:min(len(requests), ledger.RoomsPerTxn)]); err != nil {
 			w.Fatal(err)
 		}
 		requests = slices.DeleteFunc(slices.Clone(requests), func(r *control.Request) bool { return r.Answered })

@@ -98,7 +98,7 @@ func TestASiteDoesNotSerializeAdmission(t *testing.T) {
 			w.Ask(w.Opening(ask))
 			w.Now = w.Now.Add(time.Duration(i) * time.Microsecond) // The time picks the lane.
 			second := w.Opening(ask)
-			if err := w.OtherBatcher(stale).Decide(t.Context(), w.KV, w.Now, []*control.Request{second}); err != nil {
+			if err := w.OtherBatcher(stale).Decide(t.Context(), w.KV, w.Clock, []*control.Request{second}); err != nil {
 				t.Fatal(err)
 			}
 			if second.Answered && second.Placement.Relay.Node == "relay-0" {
@@ -124,7 +124,8 @@ func TestAStaleViewCannotTakeASitesRelayOverTheOperatorsCap(t *testing.T) {
 		stale.Apply(w.KV.Since(ledger.StatePrefix, 0))
 		w.Ask(w.Opening(at("oslo")))
 		second := []*control.Request{w.Opening(at("oslo"))}
-		if err := w.OtherBatcher(stale).Decide(t.Context(), w.KV, w.Now.Add(time.Duration(i)*time.Microsecond), second); err != nil {
+		now := controltest.At(w.Now.Add(time.Duration(i) * time.Microsecond))
+		if err := w.OtherBatcher(stale).Decide(t.Context(), w.KV, now, second); err != nil {
 			t.Fatal(err)
 		}
 		w.CatchUp()
