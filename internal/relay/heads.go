@@ -52,7 +52,7 @@ func (r *relay) adoptStoredLogs() {
 		state, _ := r.node.Mirror.Room(id)
 		p := &heldRoom{loop: r.loops[i%len(r.loops)], logOnly: true, expires: last[id]}
 		p.told, r.rooms[id] = toldSeats{mixer: state.Placement.Mixer, layout: layoutOf(&state.Seats)}, p
-		p.loop.post(func(now clock.Time) {
+		p.loop.news.put(adoptionTopic, id, func(now clock.Time) {
 			p.loop.core.carry(now, roomSpec{room: id, opened: state.Placement.Booking.At, logOnly: true})
 			p.loop.core.roomsByID[id].coverEarlierRuns(r.node.Name, state.Placement.Sources)
 		})
@@ -77,7 +77,7 @@ func (r *relay) followHead(id room.ID, head *ledger.Head) {
 	finished := p != nil && p.logOnly && p.loop.hasFinished(id)
 	if finished && (over || p.rehearses && head.Rehearsal || head.End() > p.expires.Add(tidyEvery)) {
 		l := p.loop
-		l.post(func(now clock.Time) { l.core.drop(now, id) })
+		l.news.put(dropTopic, id, func(now clock.Time) { l.core.drop(now, id) })
 		delete(r.rooms, id)
 		p = nil
 	}
@@ -88,7 +88,7 @@ func (r *relay) followHead(id room.ID, head *ledger.Head) {
 	case p == nil: // No mixer can ask us for context any more.
 		r.store.Commit(id, head.End().Add(packetlog.Reach), head.Offsets)
 	case p.isLost():
-		p.loop.post(func(clock.Time) {
+		p.loop.news.put(commitTopic, id, func(clock.Time) {
 			if s := p.loop.core.roomsByID[id]; s != nil {
 				s.log.Commit(head.Epoch, safe, head.Offsets, p.loop.core.lead)
 			}
