@@ -91,7 +91,7 @@ func (c *manualCell) seatedHost(t *testing.T, engine room.Engine) (r api.Created
 	eventually(t, "a room to be admitted", func() bool {
 		var err error
 		r, err = c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: engine, Speakers: 2})
-		return err == nil
+		return succeeded(err)
 	})
 	must(c.operator.As(r.HostToken).Change(t.Context(), r.ID, room.Join, room.Host))
 	return r

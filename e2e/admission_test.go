@@ -22,7 +22,7 @@ func TestNodesOnOneMachineFillItsLinkTogether(t *testing.T) {
 	for range 6 {
 		eventually(t, "a room to be admitted", func() bool {
 			_, err := c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Speakers: 4})
-			return err == nil
+			return succeeded(err)
 		})
 	}
 	c.awaitRefusal(`the link of relay-0 and 5 more on its machine is booked up \(100 Mbit/s\)`)

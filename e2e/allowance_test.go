@@ -21,7 +21,7 @@ func (c *manualCell) fill(kind api.NewRoom) (first, second []room.ID) {
 	var rooms []room.ID
 	eventually(c.t, "the cell to fill", func() bool {
 		r, err := c.operator.CreateRoom(c.t.Context(), kind)
-		if err == nil {
+		if succeeded(err) {
 			rooms = append(rooms, r.ID)
 		}
 		return len(rooms) > 1 && err != nil && strings.Contains(err.Error(), "booked up")

@@ -48,7 +48,12 @@ func runDrill(t *testing.T, drill string, checks ...string) {
 	if code, output := runToEnd(t, exec.CommandContext(t.Context(), "go", "build", "-o", audit, "../audit")); code != 0 {
 		t.Fatal(output)
 	}
-	args := []string{"--kiteline", kiteline, "--drill", drill, "--duration=20s", "--outcome", path}
+	args := withSoakSeed("--kiteline", kiteline, "--drill", drill, "--duration=20s", "--outcome", path)
+	t.Cleanup(func() {
+		for _, left := range must(filepath.Glob(filepath.Join(os.TempDir(), "kiteline-audit-*"))) {
+			keepLogsOfFailure(t, left)
+		}
+	})
 	code, output := runToEnd(t, exec.CommandContext(t.Context(), audit, args...))
 	if code != 0 {
 		t.Fatal(output)

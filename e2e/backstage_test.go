@@ -119,7 +119,7 @@ func TestARecoveryEndsARehearsalAndKeepsTheShowThatFollowedOne(t *testing.T) {
 		check(os.RemoveAll(n.dir))
 	}
 	startNodes(control...)
-	eventually(t, "the recovery", func() bool { _, err := c.recover(); return err == nil })
+	eventually(t, "the recovery", func() bool { _, err := c.recover(); return succeeded(err) })
 	awaitReady(c.nodes...)
 	c.awaitEnded(show)
 	if after, _ := c.segments(show); after < before {

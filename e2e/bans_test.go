@@ -111,7 +111,7 @@ func TestABanGuardsTheRecordingOfARoomThatARecoveryEnded(t *testing.T) {
 		singleTry{method: http.MethodPost, url: c.API[0] + "/v1/rooms/" + string(id) + "/changes", token: c.AdminToken, key: "key", body: unban}.
 			send()
 		banned, err := c.operator.Bans(ctx, id)
-		return err == nil && len(banned) == 0
+		return succeeded(err) && len(banned) == 0
 	})
 	startNodes(stores...)
 	awaitReady(stores...)

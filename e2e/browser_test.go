@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +34,8 @@ func openBrowser(t *testing.T, url string, flags ...chromedp.ExecAllocatorOption
 		chromedp.Flag("use-fake-device-for-media-stream", true),
 		chromedp.Flag("use-fake-ui-for-media-stream", true),
 		chromedp.Flag("allow-loopback-in-peer-connection", true),
+		chromedp.Flag("enable-logging", true),
+		chromedp.Flag("log-file", newConsole(t)),
 		chromedp.WindowSize(1100, 800),
 		chromedp.WSURLReadTimeout(scriptTimeout), // A machine's first Chromium is read from a cold disk.
 	)
@@ -72,13 +76,23 @@ func tryEval[T any](b *browser, script string) (result T, err error) {
 func (b *browser) until(format string, args ...any) {
 	b.t.Helper()
 	condition := fmt.Sprintf(format, args...)
-	await(b.t, condition, func() (bool, error) {
-		holds, err := tryEval[bool](b, "return Boolean("+condition+")")
-		if err == nil && !holds {
-			err = errors.New("it is false")
+	var err error
+	holds := func(expression string) (holds bool) {
+		holds, err = tryEval[bool](b, "return Boolean("+expression+")")
+		return holds && err == nil
+	}
+	if within(time.Minute, func() bool { return holds(condition) }) {
+		return
+	}
+	why := fmt.Sprint(cmp.Or(err, errors.New("it is false")))
+	if parts := strings.Split(condition, " && "); len(parts) > 1 {
+		for _, part := range parts {
+			if !holds(part) && err == nil { // A part that is no expression by itself throws.
+				why += "; false is " + part
+			}
 		}
-		return holds, err
-	})
+	}
+	b.t.Fatalf("gave up waiting: %s\nfor %s", why, condition)
 }
 
 // awaitPage waits until the browser has gone on to a path.

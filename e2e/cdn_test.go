@@ -41,7 +41,7 @@ func (c *cell) varnishWith(vcl string, env ...string) (url string, pid int) {
 	c.t.Cleanup(func() { _, _ = cmd.Process.Signal(syscall.SIGTERM), cmd.Wait() })
 	eventually(c.t, "Varnish to start", func() bool {
 		response, err := http.Get("http://" + addr + "/readyz")
-		return err == nil && response.Body.Close() == nil
+		return succeeded(err) && response.Body.Close() == nil
 	})
 	return "http://" + addr, cmd.Process.Pid
 }

@@ -142,15 +142,7 @@ func (c *cell) file(id room.ID, name string) string {
 	return fmt.Sprintf("%s/live/%s/%s", c.Edges[0], id, name)
 }
 
-func (c *cell) showLogsOfFailure() {
-	if !c.t.Failed() && !panicked.Load() {
-		return
-	}
-	for _, path := range must(filepath.Glob(filepath.Join(c.dir, "*.log"))) {
-		text := must(os.ReadFile(path))
-		c.t.Logf("%s ends:\n%s", filepath.Base(path), text[max(0, len(text)-2000):])
-	}
-}
+func (c *cell) showLogsOfFailure() { showLogsOfFailure(c.t, c.dir) }
 
 // download returns the body at url, which must be there.
 func download(t *testing.T, url string) []byte {
@@ -182,11 +174,17 @@ func request(t *testing.T, method, url, token, body string) (status int, answer 
 }
 
 // eventually waits for something that must happen, however slow the machine is.
+// Its failure has the last error that done has given to [succeeded].
 func eventually(t *testing.T, what string, done func() bool) {
 	t.Helper()
-	if !within(time.Minute, done) {
-		t.Fatalf("gave up waiting for %s", what)
+	lastError.Store(nil)
+	if within(time.Minute, done) {
+		return
 	}
+	if err := lastError.Load(); err != nil {
+		t.Fatalf("gave up waiting for %s; the last error was: %v", what, *err)
+	}
+	t.Fatalf("gave up waiting for %s", what)
 }
 
 // await is eventually for a call that must come to succeed. It returns the result, or fails with the last error.

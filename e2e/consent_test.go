@@ -86,7 +86,7 @@ func TestNobodyPutsAGuestOnAirAgainstTheirWill(t *testing.T) {
 	signalNodes(syscall.SIGCONT, c.ofRole(ledger.Control)...)
 	eventually(t, "the guest's own mute", func() bool {
 		now, err := c.operator.Room(t.Context(), r.ID)
-		return err == nil && now.State.Seat[1].Mutes.Self
+		return succeeded(err) && now.State.Seat[1].Mutes.Self
 	})
 
 	change(host, room.Unmute, true)

@@ -73,7 +73,7 @@ func measureBrowsers(t *testing.T, flags ...string) browsers.Report {
 
 func measureBrowsersUnder(t *testing.T, wrapper []string, flags ...string) (report browsers.Report) {
 	path := filepath.Join(t.TempDir(), "report.json")
-	command := slices.Concat(wrapper, []string{kitelab, "browsers", "two", "--report", path}, flags)
+	command := slices.Concat(wrapper, []string{kitelab, "browsers", "two", "--report", path}, withSoakSeed(flags...))
 	// A busy machine makes the run invalid and the command fail, but the report is still written.
 	output, _ := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput()
 	t.Logf("%s", output)

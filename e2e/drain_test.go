@@ -64,7 +64,7 @@ func (n *manualNode) drainPaused() {
 		if drain.Confirmed {
 			t.Error("the drain of a paused process is answered as confirmed")
 		}
-		return err == nil
+		return succeeded(err)
 	})
 	time.AfterFunc(1500*time.Millisecond, func() { signalNodes(syscall.SIGCONT, n) })
 	n.cell.run("node drain " + n.name)

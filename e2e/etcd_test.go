@@ -34,7 +34,7 @@ func startEtcd(t *testing.T) (dir string, flags []string) {
 	eventually(t, "etcd to come up", func() bool {
 		text, err := os.ReadFile(filepath.Join(dir, "flags"))
 		flags = strings.Fields(string(text))
-		return err == nil
+		return succeeded(err)
 	})
 	return dir, flags
 }

@@ -46,7 +46,7 @@ func openRealRoom(c *manualCell, r api.NewRoom) (created api.CreatedRoom) {
 	eventually(c.t, "a real room to be admitted", func() bool {
 		var err error
 		created, err = c.operator.CreateRoom(c.t.Context(), r)
-		return err == nil
+		return succeeded(err)
 	})
 	eventually(c.t, "the room's first segment", func() bool { _, ok := tryDownload(c.file(created.ID, "0.m4s")); return ok })
 	return created

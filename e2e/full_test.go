@@ -65,7 +65,7 @@ func (c *cell) openQuietRoom() (id room.ID) {
 			refusal = err.Error()
 			c.t.Log(refusal)
 		}
-		return err == nil
+		return succeeded(err)
 	})
 	return id
 }
@@ -79,7 +79,7 @@ func (c *cell) endAndDelete(id room.ID) {
 		if strings.Contains(out, "is live") {
 			c.t.Fatalf("deleting a room that has ended gives: %s", out)
 		}
-		return err == nil
+		return succeeded(err)
 	})
 }
 
@@ -364,6 +364,6 @@ func TestAMemberWhoseWriteFailsComesBackWithoutASupervisor(t *testing.T) {
 	awaitReady(controls...)
 	eventually(t, "the last acknowledged write", func() bool {
 		res, err := kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Get("ballast")}})
-		return err == nil && res.Ops[0].Entry().Rev >= acknowledged
+		return succeeded(err) && res.Ops[0].Entry().Rev >= acknowledged
 	})
 }

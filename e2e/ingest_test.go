@@ -166,7 +166,7 @@ func TestAnRTMPEncoderIsSeatedMutedAndKickedAndOutlivesItsRelay(t *testing.T) {
 
 	eventually(t, "a kick", func() bool {
 		_, err := c.operator.Change(ctx, id, room.Kick, guest)
-		return err == nil || api.CodeOf(err) == api.NotInvited // A try that was unavailable may have taken effect.
+		return succeeded(err) || api.CodeOf(err) == api.NotInvited // A try that was unavailable may have taken effect.
 	})
 	encoder.expectRefusal("was kicked")
 	startBroadcaster(t, film, key.URL+"/"+key.Key).expectRefusal("was kicked")

@@ -23,6 +23,10 @@ import (
 // runLab runs kitelab to its end, and returns its exit code and all that it printed.
 func runLab(t *testing.T, args ...string) (code int, output string) {
 	t.Helper()
+	if at := slices.Index(args, "--dir"); at >= 0 {
+		t.Cleanup(func() { keepLogsOfFailure(t, args[at+1]) })
+		args = withSoakSeed(args...)
+	}
 	return runToEnd(t, exec.CommandContext(t.Context(), kitelab, args...))
 }
 

@@ -130,7 +130,7 @@ func TestAViewerIsToldOfTheEndAndOfADeletionAndStaysOnThePage(t *testing.T) {
 	b.until(`document.querySelector("#status").innerText === "The show has ended."`)
 	b.until(`feed.ended && getComputedStyle(curtain).backgroundColor !== "rgba(0, 0, 0, 0)"`)
 
-	eventually(t, "the recording is deleted", func() bool { _, err := c.operator.DeleteRecording(t.Context(), id); return err == nil })
+	eventually(t, "the recording is deleted", func() bool { _, err := c.operator.DeleteRecording(t.Context(), id); return succeeded(err) })
 	b.until(`(await fetch(new URL("main.m3u8", recording.href), {cache: "no-store"})).status === 404`)
 	eval[any](b, "recording.click()")
 	b.says("The recording has been deleted.")

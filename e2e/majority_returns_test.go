@@ -34,7 +34,7 @@ func returnTogether(t *testing.T, early time.Duration) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			_, err := c.operator.Invite(ctx, id)
-			return err == nil
+			return succeeded(err)
 		})
 		longest, last = max(longest, time.Since(last)), time.Now()
 	}

@@ -21,6 +21,7 @@ func openFirefox(t *testing.T, url string, extra prefs) *browser {
 	t.Helper()
 	all := prefs{
 		"marionette.port":                     0, // any free one, which Firefox writes into the profile
+		"devtools.console.stdout.content":     true,
 		"media.navigator.streams.fake":        true,
 		"media.navigator.permission.disabled": true,
 		"permissions.default.camera":          1, // without a permission, Firefox uses only its default route, and never loopback
@@ -37,6 +38,9 @@ func openFirefox(t *testing.T, url string, extra prefs) *browser {
 
 	cmd := exec.Command("firefox-esr", "--headless", "--marionette", "--no-remote", "--profile", profile, "--window-size=1100,800")
 	cmd.Env, cmd.SysProcAttr = append(os.Environ(), "HOME="+profile), &syscall.SysProcAttr{Setpgid: true}
+	console := must(os.Create(newConsole(t)))
+	defer console.Close()
+	cmd.Stdout, cmd.Stderr = console, console
 	if err := cmd.Start(); err != nil {
 		t.Fatalf("start Firefox: %v", err)
 	}
@@ -52,7 +56,7 @@ func openFirefox(t *testing.T, url string, extra prefs) *browser {
 		if err == nil {
 			m.conn, err = net.Dial("tcp", "127.0.0.1:"+string(port))
 		}
-		return err == nil
+		return succeeded(err)
 	})
 	t.Cleanup(func() { m.conn.Close() })
 	m.replies = bufio.NewReader(m.conn)

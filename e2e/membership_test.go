@@ -250,7 +250,10 @@ func TestForceQuorumRestoresServiceAndAStoreIsRemovedOnceItsPacksAreSafe(t *test
 	c.run("node add control-2")
 	c.expectMembers(a, b, lost)
 
-	eventually(t, "the retired store's packs to be safe", func() bool { _, err := c.verb("node remove " + retired.name); return err == nil })
+	eventually(t, "the retired store's packs to be safe", func() bool {
+		_, err := c.verb("node remove " + retired.name)
+		return succeeded(err)
+	})
 	if strings.Contains(c.run("node list"), retired.name) {
 		t.Error("the store is still listed")
 	}

@@ -141,7 +141,7 @@ func (c *cell) openShowAt(site string, speakers int) room.ID {
 	eventually(c.t, "a room to be admitted", func() bool {
 		var err error
 		r, err = c.operator.CreateRoom(c.t.Context(), api.NewRoom{Engine: room.Synthetic, Profile: feed.Standard, Speakers: speakers, Site: site})
-		return err == nil
+		return succeeded(err)
 	})
 	pool := must(speaker.NewPool(feed.Standard, speakers))
 	var speaking sync.WaitGroup

@@ -201,7 +201,7 @@ func removeFirstCell(t *testing.T) (main, b *manualCell, aloneKey, secondKey str
 	main.end(alone.ID)
 	main.end(second.ID)
 	main.run("cell drain main")
-	eventually(t, "the removal", func() bool { _, err := b.verb("cell remove main --abandon-recordings"); return err == nil })
+	eventually(t, "the removal", func() bool { _, err := b.verb("cell remove main --abandon-recordings"); return succeeded(err) })
 	return main, b, aloneKey, secondKey
 }
 

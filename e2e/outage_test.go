@@ -109,7 +109,7 @@ func TestAnOutageLosesNothingFromBeforeAKickOrAnEnding(t *testing.T) {
 	}()
 	eventually(t, "the second room's end", func() bool {
 		_, err := c.operator.EndRoom(t.Context(), second)
-		return err == nil
+		return succeeded(err)
 	})
 	news <- time.Now()
 	expectUntil("the second room", c.lastMoves(second)[0], <-news)

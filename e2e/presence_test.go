@@ -130,7 +130,7 @@ func (c *cell) awaitPresence(id room.ID, disconnected ...room.Speaker) {
 	for i := range c.API {
 		eventually(c.t, fmt.Sprint("the API to show ", disconnected, " as disconnected"), func() bool {
 			r, err := c.operator.Via(i).Room(c.t.Context(), id)
-			return err == nil && slices.Equal(r.Disconnected, disconnected)
+			return succeeded(err) && slices.Equal(r.Disconnected, disconnected)
 		})
 	}
 }
@@ -376,7 +376,7 @@ func TestAnOutageOfTheCellFreesNoSeatAndEndsNoRoom(t *testing.T) {
 		eventually(t, "a room on two relays", func() bool {
 			var err error
 			r, err = c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic})
-			return err == nil && r.Standby != ""
+			return succeeded(err) && r.Standby != ""
 		})
 		return r
 	}

@@ -37,7 +37,7 @@ func (c *cell) deleteRecording(id room.ID) {
 	c.t.Helper()
 	eventually(c.t, "the recording to be deleted", func() bool {
 		_, err := c.operator.DeleteRecording(c.t.Context(), id)
-		return err == nil
+		return succeeded(err)
 	})
 	if status, _ := request(c.t, http.MethodGet, c.file(id, "0.m4s"), "", ""); status == http.StatusOK {
 		c.t.Error("a segment is served after the deletion was acknowledged")

@@ -172,7 +172,7 @@ func (c *manualCell) removeHead(id room.ID) {
 	defer kv.Close()
 	eventually(c.t, "the ledger to answer", func() bool {
 		_, err := kv.Do(c.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Delete(ledger.HeadKey(id))}})
-		return err == nil
+		return succeeded(err)
 	})
 }
 

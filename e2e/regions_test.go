@@ -34,7 +34,7 @@ func (c *cell) speakFrom(site string, id room.ID) *traveller {
 	guest := await(c.t, "an invitation", func() (api.Invitation, error) { return c.operator.Invite(c.t.Context(), id) })
 	eventually(c.t, "a seat", func() bool {
 		_, err := c.operator.As(guest.Token).Change(c.t.Context(), id, room.Join, guest.Speaker)
-		return err == nil || api.CodeOf(err) == api.Seated
+		return succeeded(err) || api.CodeOf(err) == api.Seated
 	})
 	s, pool := &traveller{ear: newEar(), who: guest.Speaker}, must(speaker.NewPool(feed.Standard, 1))
 	config := speaker.Config{
@@ -73,7 +73,7 @@ func startWithAFarSite(t *testing.T) (*manualCell, *manualNode, room.ID) {
 	for i := range c.API {
 		eventually(t, "the site to be listed as up", func() bool {
 			r, err := c.operator.Via(i).Room(t.Context(), id)
-			return err == nil && len(r.Sites) == 2 && len(r.Sites[1].Probes) == 1
+			return succeeded(err) && len(r.Sites) == 2 && len(r.Sites[1].Probes) == 1
 		})
 	}
 	return c, far, id

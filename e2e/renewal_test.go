@@ -55,13 +55,13 @@ func TestASeatedSpeakerOutlivesARotationOfTheSecret(t *testing.T) {
 	for _, step := range []string{"add", "use", "drop"} {
 		check(mesh.RotateSecret(c.secretFile(), step))
 		for _, n := range c.nodes {
-			eventually(t, "a drain", func() bool { _, err := c.operator.Drain(t.Context(), n.name); return err == nil })
+			eventually(t, "a drain", func() bool { _, err := c.operator.Drain(t.Context(), n.name); return succeeded(err) })
 			eventually(t, n.name+" to exit", func() bool { return !n.running() })
 			n.start()
 			awaitReady(n)
 			eventually(t, "standbys", func() bool {
 				nodes, err := c.operator.Nodes(t.Context())
-				return err == nil && !slices.ContainsFunc(nodes, func(n api.Node) bool { return n.Exposed > 0 })
+				return succeeded(err) && !slices.ContainsFunc(nodes, func(n api.Node) bool { return n.Exposed > 0 })
 			})
 		}
 		c.AdminToken = token.ForOperator(must(mesh.ReadSecret(c.secretFile())), time.Hour)

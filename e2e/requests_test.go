@@ -171,7 +171,7 @@ func openTargetAs(t *testing.T, c *cell, terms api.NewRoom) *targetRoom {
 	eventually(t, "a room to be admitted", func() bool {
 		var err error
 		r.CreatedRoom, err = c.operator.CreateRoom(t.Context(), terms)
-		return err == nil
+		return succeeded(err)
 	})
 	return r
 }

@@ -367,7 +367,7 @@ func kickAndReseat(t *testing.T, firefox, deaf bool, cut ...string) played {
 	eventually(t, "a room", func() bool {
 		r, err := c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Relay: "relay-0"})
 		id = r.ID
-		return err == nil
+		return succeeded(err)
 	})
 	b := c.joinWith(c.openChromiumOr(firefox), must(c.operator.Invite(t.Context(), id)).Token)
 	kicked := c.seatNewGuest(id)

@@ -50,8 +50,11 @@ func TestAKickOrAnEndThatOvertakesABacklogKeepsWhatWasSaid(t *testing.T) {
 	paused := time.Now()
 	suspendFor(3*time.Second, c.node("mixer-0"))
 	startNodes(control...)
-	eventually(t, "the kick", func() bool { _, err := c.operator.Change(t.Context(), kick, room.Kick, room.Host+1); return err == nil })
-	eventually(t, "the end", func() bool { _, err := c.operator.EndRoom(t.Context(), end); return err == nil })
+	eventually(t, "the kick", func() bool {
+		_, err := c.operator.Change(t.Context(), kick, room.Kick, room.Host+1)
+		return succeeded(err)
+	})
+	eventually(t, "the end", func() bool { _, err := c.operator.EndRoom(t.Context(), end); return succeeded(err) })
 	answered := time.Now()
 	time.Sleep(8 * time.Second)
 	must(c.operator.EndRoom(t.Context(), kick))
@@ -182,7 +185,7 @@ func TestAGuestsTogglingErasesNobodyElse(t *testing.T) {
 	answered := time.Now()
 	for range 21 {
 		for _, op := range []room.Op{room.Mute, room.Unmute} {
-			eventually(t, "the toggle", func() bool { _, err := toggler.Change(t.Context(), id, op, room.Nobody); return err == nil })
+			eventually(t, "the toggle", func() bool { _, err := toggler.Change(t.Context(), id, op, room.Nobody); return succeeded(err) })
 		}
 	}
 	startNodes(mixer)

@@ -87,7 +87,7 @@ func (c *manualCell) awaitImports() {
 	c.t.Helper()
 	eventually(c.t, "the home to import all keys", func() bool {
 		cells, err := c.operator.Cells(c.t.Context())
-		return err == nil && !slices.ContainsFunc(cells, func(cell api.Cell) bool { return cell.Keys == "pending" })
+		return succeeded(err) && !slices.ContainsFunc(cells, func(cell api.Cell) bool { return cell.Keys == "pending" })
 	})
 }
 
@@ -342,7 +342,7 @@ func TestUpRunsTwoCellsAndAPageOutlivesTheOneThatServedIt(t *testing.T) {
 	for _, name := range []string{"main", "b"} {
 		eventually(t, "a room to open in "+name, func() bool {
 			out, err := c.verb("room create --engine synthetic --cell " + name)
-			return err == nil && strings.Contains(out, " "+name+"-")
+			return succeeded(err) && strings.Contains(out, " "+name+"-")
 		})
 	}
 	status := openBrowser(t, c.API[0]+"/status#token="+c.AdminToken)
@@ -378,7 +378,7 @@ func TestTheRemovalOfAnotherCellsMemberShowsThatCellsMembers(t *testing.T) {
 	eventually(t, "the removal", func() bool {
 		text, err := main.verb("node remove b-control-2")
 		out = text
-		return err == nil
+		return succeeded(err)
 	})
 	if !strings.Contains(out, "b-control-0") {
 		t.Errorf("it printed:\n%s", out)

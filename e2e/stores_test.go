@@ -270,7 +270,7 @@ func TestTheRetentionCountsFromTheRoomsEnd(t *testing.T) {
 	killNodes(idle...)
 	time.Sleep(50 * time.Second)
 	startNodes(c.ofRole(ledger.Relay)...)
-	eventually(t, "the room to end", func() bool { _, err := c.operator.EndRoom(t.Context(), id); return err == nil })
+	eventually(t, "the room to end", func() bool { _, err := c.operator.EndRoom(t.Context(), id); return succeeded(err) })
 	ended := time.Now()
 	startNodes(c.ofRole(ledger.Mixer)...)
 	if within(50*time.Second, func() bool {
@@ -297,7 +297,7 @@ func TestClocksThatWereBehindAtTheStartShortenNoRetention(t *testing.T) {
 	first, _ := c.recordShow(3)
 	second := c.openShow(1)
 	stopNodes(c.ofRole(ledger.Mixer)...)
-	eventually(t, "the room to end", func() bool { _, err := c.operator.EndRoom(t.Context(), second); return err == nil })
+	eventually(t, "the room to end", func() bool { _, err := c.operator.EndRoom(t.Context(), second); return succeeded(err) })
 	killNodes(c.nodes...)
 	startNodes(c.nodes...)
 	awaitReady(c.nodes...)
@@ -309,7 +309,7 @@ func TestClocksThatWereBehindAtTheStartShortenNoRetention(t *testing.T) {
 	eventually(t, "both feeds to end", func() bool {
 		var err error
 		heads, err = ledger.Heads(t.Context(), kv, []room.ID{first, second})
-		return err == nil && heads[1].Ended
+		return succeeded(err) && heads[1].Ended
 	})
 	for i, head := range heads {
 		if age := time.Since(head.RetainedFrom().UTC()); age > time.Hour {

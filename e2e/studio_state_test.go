@@ -185,7 +185,7 @@ func TestAGuestIsToldWhoMutedThemAndAsTheNewHostGetsTheFeedAndItsTracks(t *testi
 	b.says("The show has ended")
 	b.openInNewTab(fmt.Sprintf("%s/studio#token=%s", c.Edges[0], guest.Token))
 	b.until(`savedTracks.innerText.startsWith("Bob") && watch.innerText === "Watch the recording"`)
-	eventually(t, "the recording's deletion", func() bool { _, err := c.operator.DeleteRecording(ctx, r.ID); return err == nil })
+	eventually(t, "the recording's deletion", func() bool { _, err := c.operator.DeleteRecording(ctx, r.ID); return succeeded(err) })
 	b.until("watch.hidden")
 }
 

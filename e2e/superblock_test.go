@@ -241,7 +241,7 @@ func TestANodeRefusesWhatIsNotItsOwnOrIsTooNew(t *testing.T) {
 	write := func(identity ledger.Identity) {
 		eventually(t, "the ledger to acknowledge an identity", func() bool {
 			_, err := kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutIdentity(identity)}})
-			return err == nil
+			return succeeded(err)
 		})
 	}
 	write(newer)

@@ -45,7 +45,7 @@ func TestATerminatedRelayStaysUntilItsPacketLogIsSaved(t *testing.T) {
 	c.add(ledger.Relay).start()
 	eventually(t, "the room to leave the relay", func() bool {
 		r, err := c.operator.Room(t.Context(), id)
-		return err == nil && r.Relay == "relay-1" && r.Standby == ""
+		return succeeded(err) && r.Relay == "relay-1" && r.Standby == ""
 	})
 	signalNodes(syscall.SIGTERM, relay) // A second one changes nothing.
 	if within(2*room.MoveTime, func() bool { return !relay.running() }) {
@@ -93,7 +93,7 @@ func TestADisposableNodeThatWasForgottenJoinsAgain(t *testing.T) {
 	await(t, "its removal", func() (api.Removal, error) { return c.operator.RemoveNode(t.Context(), edge.name) })
 	eventually(t, "it to be unlisted", func() bool {
 		nodes, err := c.operator.Nodes(t.Context())
-		return err == nil && !slices.ContainsFunc(nodes, func(n api.Node) bool { return n.Name == edge.name })
+		return succeeded(err) && !slices.ContainsFunc(nodes, func(n api.Node) bool { return n.Name == edge.name })
 	})
 	signalNodes(syscall.SIGCONT, edge)
 	edge.awaitState(ledger.Up)

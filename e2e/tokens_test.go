@@ -62,7 +62,7 @@ func (c *manualCell) openHostileRoom(t *testing.T) *hostileRoom {
 	eventually(t, "a room to be admitted", func() bool {
 		var err error
 		r.CreatedRoom, err = c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic})
-		return err == nil
+		return succeeded(err)
 	})
 	r.guest = must(c.operator.Invite(t.Context(), r.ID))
 	must(c.operator.Change(t.Context(), r.ID, room.Join, r.guest.Speaker))

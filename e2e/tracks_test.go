@@ -32,7 +32,7 @@ func (c *cell) downloadTracks(id room.ID, who room.Speaker) (listed []api.Track,
 	eventually(c.t, "the list of tracks", func() bool {
 		var err error
 		tracks, err = c.operator.Tracks(c.t.Context(), id)
-		return err == nil
+		return succeeded(err)
 	})
 	for _, t := range tracks {
 		if t.Speaker == who {
@@ -212,7 +212,7 @@ func TestAWholeTrackObeysAMuteAndAKickAndLastsAsLongAsItsRecording(t *testing.T)
 	if files := c.trackFiles(r.ID, guest.Speaker); len(files) != 1 || !bytes.Equal(files[0], must(os.ReadFile(path))) {
 		t.Error("the track is another after a recovery")
 	}
-	eventually(t, "the deletion", func() bool { _, err := c.operator.DeleteRecording(t.Context(), r.ID); return err == nil })
+	eventually(t, "the deletion", func() bool { _, err := c.operator.DeleteRecording(t.Context(), r.ID); return succeeded(err) })
 	c.expectVerb("track list "+string(r.ID), "no recording", true)
 	c.expectVerb(fmt.Sprint("track download ", r.ID, " ", name, " --into ", dir), "no recording", true)
 }

@@ -53,7 +53,7 @@ func TestANodeThatDiesIsRestarted(t *testing.T) {
 	c.kill("edge-0")
 	eventually(t, "edge-0 to serve again", func() bool {
 		response, err := http.Get(c.file(c.demo, "0.m4s"))
-		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK && c.pid("edge-0") != old
+		return succeeded(err) && response.Body.Close() == nil && response.StatusCode == http.StatusOK && c.pid("edge-0") != old
 	})
 }
 

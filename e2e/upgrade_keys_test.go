@@ -145,7 +145,7 @@ func recordOldService(t *testing.T, binary string) {
 	must(main.operator.DrainCell(t.Context(), "c"))
 	eventually(t, "the removal", func() bool {
 		_, err := main.operator.RemoveCell(t.Context(), "c", api.CellRemoval{AbandonRecordings: true})
-		return err == nil
+		return succeeded(err)
 	})
 	killNodes(gone.nodes...)
 	openIn("main", "b")

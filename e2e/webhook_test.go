@@ -44,7 +44,7 @@ func TestTheWebhookIsToldOfARoomThatARecoveryEnded(t *testing.T) {
 		check(os.RemoveAll(n.dir))
 	}
 	startNodes(control...)
-	eventually(t, "the recovery", func() bool { _, err := c.recover(); return err == nil })
+	eventually(t, "the recovery", func() bool { _, err := c.recover(); return succeeded(err) })
 	awaitReady(c.nodes...)
 	c.awaitEnded(id)
 	eventually(t, "the webhook of the recovered room's end", func() bool { _, told := ended.Load(id); return told })
