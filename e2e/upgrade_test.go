@@ -84,6 +84,9 @@ func TestWhatFormat7StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 7) }
 //e2e:shared 2
 func TestWhatFormat8StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 8) }
 
+//e2e:shared 2
+func TestWhatFormat9StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 9) }
+
 // upgradeFrom takes the steps of "Upgrading across a format" in docs/operations/upgrading.md. Its archive holds the folders of a cell
 // that the last build of a format ran and stopped, and what that cell answered.
 // If KITELINE_OLD names such a build, the archive is made anew.
