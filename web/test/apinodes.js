@@ -60,3 +60,11 @@ test("a client that was given a proxy stays with it", async (t) => {
   await new Promise((done) => setTimeout(done, 50));
   assert.deepEqual([client.nodes.urls, cell.streams.length], [["http://proxy"], 1]);
 });
+
+test("control nodes that share one public URL are one node to a room's clients", async (t) => {
+  const shared = "https://live.example";
+  t.mock.method(globalThis, "fetch", async () => Response.json({ control: [shared, shared, shared], edges: [], others: {} }));
+  const directory = await Directory.load(shared);
+  const first = Array.from({ length: 200 }, () => new Control(directory, token).nodes).map((nodes) => nodes.urls[nodes.present]);
+  assert.deepEqual(new Set(first), new Set([shared]));
+});

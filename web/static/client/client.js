@@ -73,7 +73,7 @@ export class Client extends EventTarget {
     else if (!("renew" in urls)) this.nodes = new Nodes(urls.control, discover).fallBackOn(urls.fallback);
     else this.nodes = new Nodes(urls.controlOf(room), async () => (await urls.renew()).controlOf(room)).fallBackOn(urls.fallbackOf(room));
     // A room's clients are many, and would otherwise all meet at the first node.
-    if (room) this.nodes.beginAtRandom(typeof urls === "object" && "renew" in urls ? urls.homeOf(room).length || undefined : undefined);
+    if (room) this.nodes.beginAtRandom(typeof urls === "object" && "renew" in urls ? urls.homeOf(room) : []);
   }
 
   /** When signaling last said anything, by performance.now. */

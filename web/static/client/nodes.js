@@ -36,9 +36,11 @@ export class Nodes {
     return this;
   }
 
-  /** Begins at a random one of the first nodes, unless some are preferred. */
-  beginAtRandom(among = this.urls.length) {
-    if (!this.#order) this.present = Math.floor(Math.random() * among);
+  /** Begins at a random one of some nodes, or of all if it knows none of those, unless some are preferred. @param {string[]} among */
+  beginAtRandom(among) {
+    const chosen = [...this.urls.keys()].filter((node) => among.map(trim).includes(this.urls[node]));
+    const candidates = chosen.length > 0 ? chosen : [...this.urls.keys()];
+    if (!this.#order) this.present = candidates[Math.floor(Math.random() * candidates.length)];
   }
 
   /** @param {number} node */
