@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { test } from "node:test";
 
 import { Player } from "../static/client/player.js";
@@ -178,4 +179,32 @@ test("a wrong clock does not have such a browser load the feed anew every few se
   const { video, expiredFor } = playNatively(t, FILES["index.m3u8"], 3600);
   await pass(t, 30);
   assert.deepEqual([video.sources.length, expiredFor(video.src) < 0], [2, true]);
+});
+
+test("the picture returns to a recording that is buffered to its end, at the viewer's speed", { timeout: 10_000 }, async (t) => {
+  const sources = new EventTarget(), nothingBuffered = { length: 0 };
+  class Source extends EventTarget {
+    static isTypeSupported = () => true;
+    readyState = "open";
+    addSourceBuffer(type) {
+      const buffer = Object.assign(new EventTarget(), { buffered: nothingBuffered });
+      buffer.appendBuffer = () => setImmediate(() => buffer.dispatchEvent(new Event("updateend")));
+      this.endOfStream = () => sources.dispatchEvent(new CustomEvent("filled", { detail: type }));
+      return buffer;
+    }
+  }
+  const video = Object.assign(hiddenVideo(), { buffered: nothingBuffered, playbackRate: 1 });
+  Object.defineProperty(video, "src", { get: () => "blob:", set: () => (video.playbackRate = 1) });
+  const withPicture = '#EXT-X-STREAM-INF:BANDWIDTH=2000,CODECS="avc1.42e01e,mp4a.40.2",RESOLUTION=640x360\nindex.m3u8\n';
+  const player = playerOf(t, video, { ...FILES, "main.m3u8": FILES["main.m3u8"] + withPicture });
+  globalThis.MediaSource = Source;
+  t.mock.method(URL, "createObjectURL", (source) => void setImmediate(() => source.dispatchEvent(new Event("sourceopen"))));
+  t.after(() => player.stop());
+
+  player.maxHeight = 0;
+  player.play();
+  assert.doesNotMatch((await once(sources, "filled"))[0].detail, /avc1/);
+  [video.playbackRate, player.maxHeight] = [2, undefined];
+  assert.match((await once(sources, "filled"))[0].detail, /avc1/);
+  assert.equal(video.playbackRate, 2);
 });

@@ -120,6 +120,7 @@ export class Player {
     const valid = pixels === undefined || (typeof pixels === "number" && pixels >= 0);
     if (!valid) throw new TypeError(`maxHeight must be a number of pixels, 0 for sound alone, or undefined, and not ${pixels}`);
     this.#size.maxHeight = pixels;
+    this.#wake();
   }
 
   /**
@@ -247,7 +248,9 @@ export class Player {
     this.#notePause(); // A new source discards the events that are on their way.
     [this.#attached, this.#started] = [true, this.#paused];
     this.#video.autoplay = !this.#paused; // No sooner: a browser that pauses a video out of view resumes it only with autoplay.
+    const speed = this.#video.playbackRate;
     this.#video.src = url;
+    if (!this.#paced) this.#video.playbackRate = speed; // A new source resets the speed that the viewer has chosen.
   }
 
   /** A pause that comes with an error is the browser's, and not the viewer's. */
@@ -324,17 +327,19 @@ export class Player {
       const open = source.readyState === "open";
       if (open && source.duration < this.playlist.end) source.duration = this.playlist.end;
 
+      this.#adapter.limit(this.#size);
       const next = this.#nextFile();
       if (buffer.buffered.length && buffer.buffered.start(0) < video.currentTime - 2 * BEHIND_S) {
         buffer.remove(0, video.currentTime - BEHIND_S);
       } else if (next && this.#next.segment < Math.max(from, video.currentTime) + AHEAD_S) {
-        this.#adapter.limit(this.#size);
         const chosen = this.#adapter.choose(this.#buffered, this.#starved, now());
         // Only a segment's first part opens with a keyframe. A move up can wait for the next, and a move down cannot.
         const begun = this.#next.part ? this.rendition : undefined;
         if (begun && chosen.bandwidth < begun.bandwidth) this.#moveTo(this.#next.segment);
         else if ((begun ?? chosen).video === first.video) await this.#load(buffer, begun ?? chosen, next);
         else break;
+      } else if (this.#adapter.rendition.video !== first.video) {
+        break;
       } else {
         if (open && !next && this.playlist.ended) source.endOfStream();
         await new Promise((resolve) => (this.#wake = resolve));
