@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Control, Refusal, Speaker } from "../static/client/kiteline.js";
+import { Platform } from "../static/client/platform.js";
 
 const token = `x.${btoa(JSON.stringify({ role: "guest", room: "r", speaker: 2, exp: 4e9 }))}.x`;
 const liveTrack = (kind) => ({ kind, enabled: true, readyState: "live" });
@@ -217,3 +218,20 @@ test("without a fetch that streams, signaling resumes over XMLHttpRequest, and a
   await assert.rejects(following, { code: "banned", retryAfterMs: 7000 });
   assert.deepEqual([heard, resumedAfter], [[1, 2], [undefined, "1", "1", "2"]]);
 });
+
+for (const [policy, outcome, gated] of [["allows", "onmessage", true], ["forbids", "onerror", false]]) {
+  test(`a browser that is given a platform is ${gated ? "" : "not "}gated if its page ${policy} workers from blobs`, async (t) => {
+    class Worker {
+      constructor() {
+        setImmediate(() => this[outcome]());
+      }
+      terminate() {}
+    }
+    const browser = { ...stack, Worker, RTCRtpScriptTransform: class {}, AudioContext: class {} };
+    Object.assign(globalThis, browser);
+    t.after(() => Object.keys(browser).forEach((name) => delete globalThis[name]));
+    const [given, plain] = [new Platform({}), new Platform()];
+    await Promise.all([given.tryGate(), plain.tryGate()]);
+    assert.deepEqual([given.gated, plain.gated], [gated, true]);
+  });
+}

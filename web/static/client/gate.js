@@ -24,7 +24,23 @@ function work() {
   });
 }
 
+/** @param {string} script */
+function startWorker(script) {
+  const url = URL.createObjectURL(new Blob([script], { type: "text/javascript" }));
+  const worker = new Worker(url);
+  URL.revokeObjectURL(url);
+  return worker;
+}
+
 export class Gate {
+  /** Reports whether the page's Content-Security-Policy lets the worker start. @returns {Promise<boolean>} */
+  static isAllowed() {
+    const trial = startWorker("postMessage(0)");
+    return new Promise((resolve) => {
+      [trial.onmessage, trial.onerror] = [() => resolve(true), () => resolve(false)];
+    }).finally(() => trial.terminate());
+  }
+
   /** @type {Worker | undefined} */
   #worker;
   #failed = false;
@@ -32,10 +48,8 @@ export class Gate {
   /** Starts the worker, which lets nobody through until admit. */
   open() {
     if (typeof Worker !== "function") return;
-    const url = URL.createObjectURL(new Blob([`(${work})()`], { type: "text/javascript" }));
-    this.#worker = new Worker(url);
+    this.#worker = startWorker(`(${work})()`);
     this.#worker.onerror = () => (this.#failed = true);
-    URL.revokeObjectURL(url);
   }
 
   /** Puts a slot's receiver behind the gate. It throws if the browser cannot. @param {RTCRtpReceiver} receiver @param {number} slot */

@@ -1,5 +1,7 @@
 // The WebRTC stack that a speaker runs on: the browser's, or one that the application passes in.
 
+import { Gate } from "./gate.js";
+
 /**
  * @typedef {object} PlatformOptions Give all three classes or none. Their types are loose, since each stack declares its own.
  * @property {new (configuration: any) => any} [RTCPeerConnection]
@@ -14,7 +16,7 @@ const CLASSES = /** @type {const} */ (["RTCPeerConnection", "RTCRtpReceiver", "M
 export class Platform {
   /**
    * Whether slots are behind the worker's gate. Only an application that passes a platform accepts a speaker without one.
-   * @readonly @type {boolean}
+   * It is settled once tryGate has returned.
    */
   gated = true;
   /** @readonly @type {MediaStreamTrack | undefined} */
@@ -22,10 +24,13 @@ export class Platform {
 
   /** @type {Pick<typeof globalThis, typeof CLASSES[number]>} */
   #stack = globalThis;
+  /** Whether the application has passed a platform. */
+  #given = false;
 
   /** It throws a TypeError that says what the options lack. @param {PlatformOptions} [options] */
   constructor(options) {
     if (options === undefined) return;
+    this.#given = true;
     if (typeof options !== "object" || !options) throw new TypeError(`platform must be an object with ${CLASSES.join(", ")} and silence`);
     if (CLASSES.some((name) => name in options)) this.#stack = /** @type {any} */ (options);
     const missing = CLASSES.filter((name) => typeof this.#stack[name] !== "function");
@@ -38,6 +43,11 @@ export class Platform {
       throw new TypeError("platform.silence must be a live audio track besides the microphone's, to be sent while the speaker is muted");
     }
     this.silence = /** @type {MediaStreamTrack} */ (options.silence);
+  }
+
+  /** Does without the gate if the application accepts that, and the page forbids the gate's worker. */
+  async tryGate() {
+    if (this.#given && this.gated) this.gated = await Gate.isAllowed();
   }
 
   /** @param {RTCConfiguration} configuration */
