@@ -80,11 +80,13 @@ func writeRefusal(ctx huma.Context, refusal *api.Error) {
 
 // bearer returns the token of a request to a route that is meant for a rank.
 func bearer(ctx huma.Context, meantFor room.Rank) string {
-	text, ok := strings.CutPrefix(ctx.Header("Authorization"), "Bearer ")
-	if !ok && ctx.Method() == http.MethodGet && meantFor == room.RankGuest {
-		text = ctx.Query("access_token") // A browser's EventSource can set no header.
+	if scheme, text, _ := strings.Cut(ctx.Header("Authorization"), " "); strings.EqualFold(scheme, "Bearer") { // RFC 9110, 11.1
+		return strings.TrimSpace(text)
 	}
-	return text
+	if ctx.Method() == http.MethodGet && meantFor == room.RankGuest {
+		return ctx.Query("access_token") // A browser's EventSource can set no header.
+	}
+	return ""
 }
 
 func (s *server) authorize(ctx huma.Context, meantFor room.Rank) (client, *api.Error) {

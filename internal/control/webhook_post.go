@@ -57,6 +57,7 @@ func (w *webhook) post(ctx context.Context, id string, body []byte) error {
 	if err != nil {
 		return err
 	}
+	req.Header.Set("Content-Type", "application/json")
 	signing.Sign(w.secret, req.Header, id, body, w.wall()) // A receiver compares that with its own wall clock.
 	res, err := w.client.Do(req)
 	if err == nil {

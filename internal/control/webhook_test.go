@@ -35,7 +35,7 @@ func TestTheWebhookHearsEveryEventInOrderThroughFailures(t *testing.T) {
 		var d api.Delivery
 		if body, err := io.ReadAll(r.Body); err != nil || calls.Add(1)%2 == 1 {
 			w.WriteHeader(http.StatusBadGateway)
-		} else if !signed(r.Header, body) || json.Unmarshal(body, &d) != nil {
+		} else if !signed(r.Header, body) || r.Header.Get("Content-Type") != "application/json" || json.Unmarshal(body, &d) != nil {
 			t.Errorf("a bad delivery: %v %s", r.Header, body)
 		} else {
 			deliveries <- d
