@@ -1,6 +1,10 @@
 package rtc
 
-import "kiteline.dev/kiteline/internal/media"
+import (
+	"fmt"
+
+	"kiteline.dev/kiteline/internal/media"
+)
 
 // A Codec is what a stream's payloads hold. Like Kind, it is the media package's.
 type Codec = media.Codec
@@ -75,6 +79,17 @@ func (f Formats) KindOf(payloadType uint8) (kind Kind, ok bool) {
 		kind = Video
 	}
 	return kind, ok
+}
+
+// checkKinds returns an error, fit to show to the speaker, if [Formats.KindOf] could not tell their audio from their video.
+// RFC 9143, section 9.1, forbids such an offer.
+func (f Formats) checkKinds() error {
+	for _, audio := range []uint8{f.Media[Audio], f.RED} {
+		if _, video := f.Camera.Find(audio); video || audio != pcmuType && audio == f.FEC {
+			return fmt.Errorf("the offer sends both audio and video as payload type %d; give each format a type of its own", audio)
+		}
+	}
+	return nil
 }
 
 // SlotType returns the payload type in which the slots take a codec, if they do.

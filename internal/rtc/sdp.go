@@ -72,7 +72,7 @@ func parseSession(text string) (*session, error) {
 		return nil, err
 	}
 	d := new(session)
-	if err := d.UnmarshalString(text); err != nil {
+	if err := d.UnmarshalString(tidy(text)); err != nil {
 		return nil, fmt.Errorf("the SDP is malformed: %w", err)
 	}
 	if n := len(d.MediaDescriptions); n == 0 || n > maxSections {
@@ -90,6 +90,25 @@ func parseSession(text string) (*session, error) {
 	}
 	d.fingerprint = Fingerprint(sum)
 	return d, nil
+}
+
+// tidy returns a description with one space between fields, no other blanks, and a break after each line. The rest of this package
+// can then compare whole values. The lines of bandwidth go too: nothing reads them, and the parser refuses an unknown type,
+// which RFC 8866 says to ignore.
+func tidy(text string) string {
+	var tidied strings.Builder
+	tidied.Grow(len(text) + 1)
+	for line := range strings.Lines(text) {
+		if line = strings.TrimSpace(line); line == "" || strings.HasPrefix(line, "b=") {
+			continue
+		}
+		if strings.Contains(line, "  ") || strings.Contains(line, "\t") {
+			line = strings.Join(strings.Fields(line), " ")
+		}
+		tidied.WriteString(line)
+		tidied.WriteByte('\n')
+	}
+	return tidied.String()
 }
 
 // attribute returns the first value of one of the transport's attributes that has a prefix, in either case.

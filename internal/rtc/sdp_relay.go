@@ -104,6 +104,9 @@ func ParseOffer(text string, audio Codec) (*Offer, error) {
 			return nil, err
 		}
 	}
+	if err := o.Formats.checkKinds(); err != nil {
+		return nil, err
+	}
 	if o.Formats.SendTime != 0 {
 		o.Formats.TransportCC = 0
 	}
