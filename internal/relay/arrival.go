@@ -11,11 +11,12 @@ import (
 // This file hands each of a speaker's packets to their connection's [onair.Queue], with what is known of it as it arrives.
 
 // passOn takes a packet that has its capture bounds, and forwards it or leaves it in the connection's queue.
-func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
+func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32, repair bool) {
 	seat, kind := &c.room.seats[c.seat], kindOf(p)
 	a := onair.Arrival{
 		SSRC: ssrc, Bounds: p.Bounds, Gate: c.gate(kind), RoomMayBeLost: c.room.mayBeLost(),
-		Draining: c.capture.Draining(ssrc), Delayed: c.mayHaveQueued(now, p, ssrc),
+		Backlog: c.capture.Backlog(ssrc), Delayed: c.mayHaveQueued(now, p, ssrc),
+		Repair: repair, Connected: c.greeted, Probed: c.probedAt(), Unqueued: c.capture.Unqueued(ssrc),
 	}
 	if !p.Video {
 		if c.lastAudio = p.Bounds; a.Gate.OpenedAt != room.Never && !c.admitAudio(now) {
@@ -34,10 +35,10 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 	if nearAnEdge := earliest.Sub(a.Gate.OpenedAt) < consentLife || !c.queue.Empty(); nearAnEdge && !c.sendOnly() {
 		a.UnseenQueue = c.unseenQueue(now, p, earliest)
 	}
-	if !p.Video && earliest.Add(-a.UnseenQueue) < a.Gate.OpenedAt && !p.Unbounded && !a.Draining {
+	if !p.Video && earliest.Add(-a.UnseenQueue) < a.Gate.OpenedAt && !p.Unbounded && a.Backlog == 0 {
 		_, a.Provisional = c.earliestBehind(p, ssrc, c.capture.QueuedByFrames(ssrc))
 	}
-	if (p.Unbounded || a.Draining) && !c.muxed && c.capture.Exact(ssrc) {
+	if (p.Unbounded || a.Backlog > 0) && !c.muxed && c.capture.Exact(ssrc) {
 		a.Reported = c.capture.NotBefore(ssrc, p.Time).Add(-c.encodings()[kind])
 	}
 	c.stampForMixers(now, p, ssrc, unstalled, earliest)

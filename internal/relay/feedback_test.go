@@ -17,7 +17,8 @@ func withoutRTCP(t *testing.T, encoder bool, link wire, setups ...func(*cell)) (
 		setUp(c)
 	}
 	if c.join(clean); encoder {
-		c.offer = func() *rtc.Offer { return &rtc.Offer{Formats: rtc.SpeakerFormats} }
+		formats := c.offer().Formats
+		c.offer = func() *rtc.Offer { return &rtc.Offer{Formats: formats} }
 	}
 	g := c.join(link)
 	g.noRTCP = true

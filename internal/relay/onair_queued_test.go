@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -68,21 +67,15 @@ func (s *savedShow) speechInTrack(from, to clock.Time) (packets int) {
 
 func TestMutedSpeechThatIsRetransmittedToARelayThatItsSpeakerHasLeftStaysOffAir(t *testing.T) {
 	t.Parallel()
-	for name, visit := range map[string]struct {
-		mutedVisit
-		bound float64
-	}{
+	for name, visit := range map[string]mutedVisit{
 		"with no queue":                    {},
-		"with a later packet in the visit": {mutedVisit{up: 2 * time.Second, drains: true, goesOn: 500 * ms}, 0},
-		"after a queue has drained":        {mutedVisit{up: 2 * time.Second, drains: true}, 10},
-		"over 30 s after the unmute":       {mutedVisit{up: 12 * time.Second, down: 10 * time.Second}, 1},
+		"with a later packet in the visit": {up: 2 * time.Second, drains: true, goesOn: 500 * ms},
+		"after a queue has drained":        {up: 2 * time.Second, drains: true},
+		"over 30 s after the unmute":       {up: 12 * time.Second, down: 10 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if leaked := visit.leaked(t); visit.bound > 0 {
-				bug := knownbug.Expect(t, "Muted speech that is retransmitted to a relay that its speaker has left can go on air")
-				bug.Measure("packets from under the mute in the track", float64(leaked), 0, visit.bound)
-			} else if leaked > 0 {
+			if leaked := visit.leaked(t); leaked > 0 {
 				t.Errorf("the track has %d packets from under the mute", leaked)
 			}
 		})
@@ -95,11 +88,10 @@ func TestMutedSpeechThatIsRetransmittedAtItsSpeakersReturnStaysOffAir(t *testing
 	const away = 3 * time.Second
 	for name, tail := range map[string]struct {
 		outage, slept time.Duration // the guest's timestamps stand still for slept
-		bound         float64
 	}{
-		"a guess repairs the loss":   {60 * ms, away, 0},
-		"the timestamps run on":      {200 * ms, 0, 0},
-		"the timestamps stand still": {200 * ms, away, 10},
+		"a guess repairs the loss":   {60 * ms, away},
+		"the timestamps run on":      {200 * ms, 0},
+		"the timestamps stand still": {200 * ms, away},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -126,10 +118,7 @@ func TestMutedSpeechThatIsRetransmittedAtItsSpeakersReturnStaysOffAir(t *testing
 			g.move(primary)
 			c.run(8 * time.Second)
 
-			if leaked := s.speechInTrack(muted, unmuted); tail.bound > 0 {
-				bug := knownbug.Expect(t, "Muted speech that is retransmitted when its speaker returns to a relay can reach the track")
-				bug.Measure("packets from under the mute in the track", float64(leaked), 0, tail.bound)
-			} else if leaked > 0 {
+			if leaked := s.speechInTrack(muted, unmuted); leaked > 0 {
 				t.Errorf("the track has %d packets from under the mute", leaked)
 			}
 		})

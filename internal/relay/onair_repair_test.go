@@ -1,11 +1,13 @@
 package relay
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
@@ -71,4 +73,93 @@ func TestTheLastPacketOfAMuteStaysOffAirIfItIsRepairedMinutesLater(t *testing.T)
 	if got, _ := mixer.share(talker, false, muted, unmuted); got > 0 {
 		t.Error("the mixer has the muted speech")
 	}
+}
+
+// expectNoneOut fails the test if the mixer or the host has got any speech that a guest captured between two times.
+func (c *cell) expectNoneOut(mixer *testSubscriber, g *guest, muted, unmuted clock.Time) {
+	c.Helper()
+	mixed, _ := mixer.share(g, false, muted.Add(ms), unmuted)
+	if heard := c.guests[0].share(g, false, muted.Add(ms), unmuted, time.Hour); mixed+heard > 0 {
+		c.Errorf("of the muted speech, the mixer has %.3f as on air, and a listener has got %.3f", mixed, heard)
+	}
+}
+
+// No later packet overtakes the lost one, and the other relay has forwarded the speaker since the unmute.
+func TestTheLastPacketOfAStalledVisitStaysOffAirIfItIsResentAfterARoundTrip(t *testing.T) {
+	c, talker := withoutRTCP(t, false, clean)
+	mixer := c.bothSources()
+	c.run(5 * time.Second)
+	c.change(room.Mute, talker.id)
+	c.run(time.Second)
+	muted, e := c.now, talker.ends[standby]
+	talker.up.delay = 4 * time.Second
+	talker.move(standby)
+	c.run(160 * ms)
+	lost := rtc.Header{SSRC: rtc.AudioSSRC, Seq: e.seq[rtc.Audio]}
+	talker.up.loss = 1
+	c.run(20 * ms)
+	talker.up = clean
+	talker.move(primary)
+	c.run(time.Second)
+	unmuted := c.now
+	c.relays[standby].ends[e.addr] = nil // The standby's downlink is dead until the backlog has come.
+	c.change(room.Unmute, talker.id)
+	c.run(3050 * ms)
+	c.relays[standby].ends[e.addr] = e
+	e.relay.core.byUfrag[e.credentials.Ufrag].sendCheck(c.now)
+	c.run(100 * ms)
+	e.send(e.sent[lost])
+	c.run(time.Second)
+	c.expectNoneOut(mixer, talker, muted, unmuted)
+}
+
+// returnAfterAnUnmute has a muted guest lose their last packets to the primary, and come back to it after an unmute.
+func (c *cell) returnAfterAnUnmute(g *guest, lost time.Duration, sleeps bool) {
+	c.Helper()
+	g.nameClient("a page")
+	mixer := c.bothSources()
+	c.change(room.Mute, g.id)
+	muted := c.now
+	c.run(2 * time.Second)
+	g.up.loss = 1
+	c.run(lost)
+	g.move(standby)
+	left := c.now
+	c.run(200 * ms)
+	g.up.loss = 0
+	c.run(800 * ms)
+	c.change(room.Unmute, g.id)
+	unmuted := c.now
+	c.run(2 * time.Second)
+	if g.move(primary); sleeps {
+		g.slept = c.now.Sub(left)
+	}
+	c.run(5 * time.Second)
+	c.expectNoneOut(mixer, g, muted, unmuted)
+	if got, _ := mixer.share(g, false, unmuted.Add(300*ms), c.now.Add(-time.Second)); got < 1 {
+		c.Errorf("the mixer has %.3f of what followed the unmute", got)
+	}
+}
+
+func TestAMutedTailThatIsRepairedAtAReturnStaysOffAir(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []time.Duration{20 * ms, 100 * ms, 300 * ms} {
+		for _, sender := range []struct{ reports, sleeps bool }{{}, {true, false}, {false, true}, {true, true}} {
+			t.Run(fmt.Sprintf("%v %+v", lost, sender), func(t *testing.T) {
+				c, g := withoutRTCP(t, false, clean)
+				if sender.reports {
+					g.onReportRequest = func() { g.reportAudio(g.audioTime()) }
+					for i := range time.Duration(20) {
+						c.after(i*time.Second+900*ms, g.onReportRequest)
+					}
+				}
+				c.run(5 * time.Second)
+				c.returnAfterAnUnmute(g, lost, sender.sleeps)
+			})
+		}
+	}
+	t.Run("with abs-capture-time", func(t *testing.T) {
+		s := newDatingShow(t)
+		s.returnAfterAnUnmute(s.guest, 300*ms, true)
+	})
 }

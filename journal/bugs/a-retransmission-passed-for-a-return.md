@@ -1,6 +1,6 @@
 # A retransmission of muted speech passed for the speaker's return
 
-**This leak is open.** A relay can put muted speech on air if the speech is retransmitted, after the unmute, on a connection that its speaker has left.
+A relay put muted speech on air if the speech was retransmitted, after the unmute, on a connection that its speaker had left. The first attempts failed, and are kept here.
 
 **Found by** [a run of 20,000 rooms](../runs/separate-machines.md#20000-rooms), in which three saved tracks held audio from under a mute. Audio packets there are 60 ms long, and a speaker keeps the last 20 for each connection.
 
@@ -31,20 +31,25 @@ Random visits showed two more ways for a retransmission without bounds:
 | A retransmission without bounds stays in doubt until its track has passed the gate, however late it comes | 11 of those 23 |
 | That, and no guess after an audio packet that was withheld | 6, all with round trips of over 19 s. Both cases of the test hold. |
 
-Neither change is in the relay. The first mends neither case of the test by itself, and the second [widens another leak](#the-same-packets-at-a-real-return).
+Neither change went into the relay. The first mends neither case of the test by itself, and the second [widens another leak](#the-same-packets-at-a-real-return).
 With both, a guess from before the mute can still be answered with muted speech. Behind queues of 15 s up and 20 s down, that answer came over 30 s after the unmute, and was saved in the track. We did not trace all of the last six.
 A whole fix must carry from the receiver to the on-air queue that a packet may answer a NACK, for as long as that NACK may be on its way.
 
 **Wrong guesses.** The packets seemed to lie 400 ms into their mutes, near [the cutoff](../an-exits-cutoff.md). They lie over a second into them, so neither the cutoff nor the clocks' error explains them.
 A first rig let new packets overtake a queue by seconds. It leaked in 48 of 400 visits, some of them with no loss at all, since a round trip rules out a stall only on a path that keeps its order.
 
-**Test.** `TestMutedSpeechThatIsRetransmittedToARelayThatItsSpeakerHasLeftStaysOffAir` in internal/relay is expected to fail, by no more than the packets that were lost.
+**Fix.** The receiver says of each packet when it was NACKed, and whether it was rebuilt. [Such a packet is dated by the one before it](../two-witnesses.md), and never by a round trip. That closes this leak and the next, and the guesses stay.
+An independent test had shown the next on real programs, with 244 muted packets in tracks and 3 in the feed. It now finds none.
+
+**Cost.** A lost head of a return looks like a lost tail, and goes to the quarantine if an unmute lies between the two.
+
+**Test.** `TestMutedSpeechThatIsRetransmittedToARelayThatItsSpeakerHasLeftStaysOffAir` and `TestTheLastPacketOfAStalledVisitStaysOffAirIfItIsResentAfterARoundTrip` in internal/relay.
 
 **Role.** Relay.
 
 ## The same packets at a real return
 
-**This leak is open too,** and needs no queue. If the guesses do not fetch a muted speaker's last packets, the gap shows when the speaker returns, and the relay asks for the packets then.
+This leak needed no queue. If the guesses do not fetch a muted speaker's last packets, the gap shows when the speaker returns, and the relay asks for the packets then.
 
 **Cause.** The answers arrive just after the return's first packets. If the timestamps stood still in the absence, neither they nor the arrivals show a silence between the two. `track.narrow` therefore raises the answers' lower bounds by the packet that follows them, to after the unmute.
 
@@ -68,4 +73,4 @@ The shows had five kinds of sender, 5 to 15% loss, up to 60 ms of jitter, DTX, b
 
 The test's sender keeps its packets for ever. We have not tried whether a real browser still has them at its return.
 
-**Test.** One case of `TestMutedSpeechThatIsRetransmittedAtItsSpeakersReturnStaysOffAir` is expected to fail, by no more than the packets that were lost.
+**Test.** `TestMutedSpeechThatIsRetransmittedAtItsSpeakersReturnStaysOffAir` and `TestAMutedTailThatIsRepairedAtAReturnStaysOffAir`.

@@ -31,6 +31,7 @@ func (s *settlement) narrowTracks(settle func(*track)) {
 			s.dateBySender(t, tie, s.Conditions)
 		}
 		t.narrow(s.backlogAt != 0, s.Encoder)
+		s.forwarding[indexOf(&t.newest.Packet)].order.learn(t.entries)
 		if t.noteNarrowing() && left {
 			s.narrowedAt = s.now
 		}
@@ -41,7 +42,7 @@ func (s *settlement) narrowTracks(settle func(*track)) {
 // judgeBounds returns what the timeline says of an entry's bounds, and for OnAir its interval.
 func (s *settlement) judgeBounds(e *entry) (room.Verdict, Interval) {
 	verdict, in := s.judge(kindOf(&e.Packet), s.earliest(e), e.latest)
-	if reported := min(e.reported, e.latest.Add(-s.Transit)).Add(-SenderLag); verdict == room.Unverified && reported > s.earliest(e) {
+	if reported := min(e.reported, e.claimed.Add(-s.Transit)).Add(-SenderLag); verdict == room.Unverified && reported > s.earliest(e) {
 		byReport, _ := s.judge(kindOf(&e.Packet), reported, e.latest)
 		verdict = min(verdict, byReport)
 	}
@@ -99,8 +100,8 @@ func (s *settlement) asNarrowAsItGets(e *entry) bool {
 // earliest returns the lower bound by which a packet is judged. A backlog inside the sender lowers only the packet's upper bound, so the
 // lower bound is kept at least one transit before that.
 func (s *settlement) earliest(e *entry) clock.Time {
-	earliest := min(e.earliest, e.latest.Add(-s.Transit)).Add(-SenderLag)
-	if e.forwardedFrom <= e.latest {
+	earliest := min(e.earliest, e.claimed.Add(-s.Transit)).Add(-SenderLag)
+	if e.forwardedFrom <= e.claimed {
 		earliest = max(earliest, e.forwardedFrom)
 	}
 	return earliest

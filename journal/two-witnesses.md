@@ -1,0 +1,60 @@
+# Two witnesses date a packet
+
+**The rule in force.** The sender's clock narrows a packet's bounds only inside the relay's own evidence, and a conflict between the two widens them. A repair is dated by the packet before it. `relay/onair/span.go`, `relay/onair/order.go` and `rtc/capture/backlog.go` hold it.
+
+## The problem
+
+A waiting packet's upper bound fell by whatever followed it: a later packet, once the link had shown any backlog, or a report. Nothing stopped it. The lower bound was then lowered to match, and the packet was saved by that date.
+So [a jump, a fast clock or a report that was ahead](bugs/a-senders-clock-dated-muted-speech-before-the-mute.md) put muted speech in a track. A repair was dated by the packet after it, so [a muted tail passed for a return](bugs/a-retransmission-passed-for-a-return.md). Each earlier fix had added a case.
+
+## The relay's evidence
+
+- **The lag** is how far a track's frames have fallen behind the clock, and not caught up. It comes from arrivals alone. No queue can be longer. It is 30 s until the track has once kept its pace on a link that held nothing.
+- **Round trips.** Whatever arrives after the answer to a probe left the sender after that probe left the relay.
+- **The order of sequence numbers,** which is the order of capture.
+
+## Each bound needs two dates
+
+A backlog has a date that is counted forward from the last prompt packet, and one that is counted back from the packets after it. Timestamps that stand still make the first too early and the second too late. Those that jump ahead or run fast do the opposite.
+So the upper bound is the later of the two, and only both faults at once can make it too early. A claim from a report, or from across a gap in the timestamps, is also refused if a round trip shows that the packet had not left its sender by then.
+What the sender claims is kept all the same, and lowers the lower bound. To discard it would let a muted backlog inside the sender go on air.
+
+The lower bound on arrival has only the forward date. So within a burst it stays at the burst's start, or at the last round trip, until later packets raise it. A silence counts as part of the burst that ends it.
+
+A repair takes the earlier of the dates from the packets on both sides of its gap, and no less than the lower bound of the one before. Later packets raise that only if the audio kept its pace across the gap. A repair that follows the first packet to pass the gate passes too.
+A packet counts as a repair if it was overtaken, rebuilt from RED or FEC, or NACKed. A guess counts until a probe that left 1 s later has been answered, and longer by any queue that the sender has shown.
+
+## Options
+
+|option|result|
+|-|-|
+|Refuse an upper bound that contradicts the lower one.|An earlier sketch. It stops one jump, and not a clock that gains a little with each packet.|
+|A floor from the lag, where a packet makes up for at most 250 ms.|An earlier prototype. Each honest silence in a stall then stays in the lag for good. It leaked in 6 of 40 shows with jumps, and 3 of 40 with a fast clock.|
+|A repair takes the lower bound of the packet before it, and nothing raises that.|The same prototype. It quarantined 104 on-air frames in a run of real programs, and failed the tests of RED and of a reordered backlog.|
+|The two dates, for upper bounds only.|In 150 shows of each kind, 13 with a fast clock and 5 with jumps failed. Those that we traced were too late in the *lower* bound: a backlog was forwarded by its own timestamps.|
+|The two dates for both bounds. **Chosen.**|None of 200 shows with a fast clock failed. Every test of the relay passes as it was.|
+
+## Wrong guesses
+
+- We took `Draining` to cover every backlog. It sees only a gain beyond the quickest frame ever, so a stall on a track that had converged never counted.
+- A NACK was first taken to be on its way for 3 s after a later round trip. The first packet of each return was then a repair, and went to the quarantine.
+- Every packet that came after the receiver had given it up counted as resent. Those from before a track's first packet were never asked for, and 38 of a reordered backlog missed the mixer.
+- A pause first reset the lag to 30 s. The lag that it had was the better bound, and reports that were ahead leaked 2 s through the difference.
+
+## What it deletes
+
+`forwarding.offset`, `suspectBelow`, the three cases of a retransmission in `earliest`, and the 30 s that every gaining track was taken to be behind.
+
+## What it costs
+
+- A return's first packet goes to the quarantine if the timestamps stood still, the relay had guessed at it, an unmute came in between, and no round trip has ruled the guess out. So do packets that are lost just after such a return.
+- After a silence or a stall that spans an unmute, speech waits for the answer to the check that the unmute sends. That is one round trip, which most senders waited for already.
+- Muted speech whose sender disputes its date goes to the quarantine, for as far as the claim reaches.
+- A waiting packet takes 40 bytes more.
+
+## What is left
+
+These are the same on the wire as honest speech. [The limits](../docs/limits.md#going-on-air) have them.
+
+- **A visit with no prompt packet has no forward date.** If a speaker comes to a relay within a stall, a jump is a silence, and a fast clock errs by its share of the time. Of 200 shows with jumps ahead and moves in stalls, five failed so, by up to 1.3 s.
+- **Timestamps that have stood still, and later jump or run fast,** are a queue inside the sender that drains. The error is at most the time for which they stood, and never over 30 s.
