@@ -33,6 +33,10 @@ groups:
 
   - name: seats
     rules:
+      - alert: KitelineRelayRefusedANonce
+        expr: kiteline_relay_nonce_reuses_total > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has dropped packets that would have reused an SRTP nonce. Nothing was exposed. Please report the bug."}
       - alert: KitelineLedgerHasNoLeader
         expr: max by (job) (kiteline_ledger_leader) == 0 or min by (job) (kiteline_ledger_lost_seconds) > 0
         for: 15s

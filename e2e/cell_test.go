@@ -21,6 +21,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/lab/cluster"
 	"kiteline.dev/kiteline/internal/node/up"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/wire/api"
@@ -142,7 +143,12 @@ func (c *cell) file(id room.ID, name string) string {
 	return fmt.Sprintf("%s/live/%s/%s", c.Edges[0], id, name)
 }
 
-func (c *cell) showLogsOfFailure() { showLogsOfFailure(c.t, c.dir) }
+func (c *cell) showLogsOfFailure() {
+	for _, failure := range cluster.NonceReuses(must(filepath.Glob(filepath.Join(c.dir, "*.log")))...) {
+		c.t.Error(failure)
+	}
+	showLogsOfFailure(c.t, c.dir)
+}
 
 // download returns the body at url, which must be there.
 func download(t *testing.T, url string) []byte {

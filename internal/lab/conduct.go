@@ -155,7 +155,7 @@ func (b brief) perform(ctx context.Context, net *network.Network) (*report.Repor
 	if err != nil {
 		return nil, err
 	}
-	run.Crashes = append(run.Crashes, c.Crashes()...)
+	run.Crashes = append(run.Crashes, c.Failures()...)
 	return judge(tallies, run), nil
 }
 

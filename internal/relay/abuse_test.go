@@ -20,7 +20,7 @@ import (
 // An abuser is a seated speaker who sends whatever it likes, with the right keys.
 type abuser struct {
 	addr   netip.AddrPort
-	cipher *rtc.Cipher
+	cipher peersCipher
 	ours   rtc.Credentials
 	now    clock.Time
 	n      int // how many datagrams it has sent
@@ -149,7 +149,7 @@ func newAbusedRoom(t testing.TB) *abusedRoom {
 		n.core.receive(epoch, rtc.Datagram{Addr: a.addr, Data: rtc.Check(a.ours, a.ours, rtc.Transaction{})})
 		n.core.byUfrag[a.ours.Ufrag].greeted = epoch
 		n.core.secure(epoch, n.core.byUfrag[a.ours.Ufrag], server)
-		a.cipher, n.speakers = client, append(n.speakers, a)
+		a.cipher, n.speakers = peersCipher{client}, append(n.speakers, a)
 	}
 	return n
 }

@@ -21,7 +21,7 @@ const (
 	// packet was older than it seemed.
 	maxLead = 400 * time.Millisecond
 	// sentAudioSize is how many of a slot's audio packets have a record: over a second of 20 ms packets.
-	sentAudioSize = 64
+	sentAudioSize = rtc.SealWindow
 )
 
 // An audioSlot forwards audio as it comes, gaps included, since a late packet holds up no other.
@@ -164,7 +164,7 @@ func (s *audioSlot) get(seq rtc.Seq, p *trunk.Packet) bool {
 // transport-cc, so that its records are blank. One of the slot's first packets can then be retransmitted even before the tick has sent it.
 func (s *audioSlot) find(wire uint16, plain bool) *downlink.Record {
 	seq := s.newest.Widen(wire)
-	if s.sent == nil || s.sourceOf(seq) == nil {
+	if s.sent == nil || s.sourceOf(seq) == nil || !s.recent(seq) {
 		return nil
 	}
 	switch sent := &s.sent[seq%sentAudioSize]; {
@@ -175,6 +175,9 @@ func (s *audioSlot) find(wire uint16, plain bool) *downlink.Record {
 	}
 	return nil
 }
+
+// recent reports whether a sequence number still has a place of its own in the ring. The cipher would refuse an older one.
+func (s *audioSlot) recent(seq rtc.Seq) bool { return s.newest-seq < sentAudioSize }
 
 // again sets p to a packet that has a record, and returns its place and its stream, or no stream if it is no longer held.
 func (s *audioSlot) again(wire uint16, p *trunk.Packet) (downlink.Place, *stream) {
@@ -211,7 +214,7 @@ func (l *listener) deliverAudio(now clock.Time, slot int, source *seat) {
 		} else {
 			at, ok = s.forward(now, audio.from, p)
 		}
-		if ok {
+		if ok && s.recent(at.Seq) {
 			l.link.QueueAudio(now, slot, at, p, s.record(at.Seq))
 		}
 	}

@@ -1,6 +1,10 @@
 package relay
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kiteline.dev/kiteline/internal/rtc"
+)
 
 // A count is something that a loop counts. A loop counts in plain integers, and
 // adds them to the node's metrics now and then.
@@ -79,6 +83,9 @@ func newCounters(registry prometheus.Registerer) *counters {
 		c[i] = prometheus.NewCounter(prometheus.CounterOpts{Name: "kiteline_relay_" + n.name + "_total", Help: n.help})
 		registry.MustRegister(c[i])
 	}
+	registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "kiteline_relay_nonce_reuses_total", Help: "Packets dropped because their SRTP nonce had sealed other bytes. Each is a bug.",
+	}, func() float64 { return float64(rtc.NonceReuses()) }))
 	return c
 }
 

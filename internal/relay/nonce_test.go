@@ -171,3 +171,86 @@ func TestAFilledHoleIsRetransmittedAlikeThoughItsRingGrows(t *testing.T) {
 		t.Error("nothing was retransmitted")
 	}
 }
+
+// expectNoNonceReuse is for a test that is not parallel, since the count is the process's.
+func expectNoNonceReuse(t *testing.T) {
+	before := rtc.NonceReuses()
+	t.Cleanup(func() {
+		if n := rtc.NonceReuses() - before; n > 0 {
+			t.Errorf("the cipher was asked %d times to reuse a nonce", n)
+		}
+	})
+}
+
+// A stall of the speaker's uplink puts more audio in one tick than a slot has records for. The listener then NACKs the newest packets.
+func TestAudioThatLapsItsRingInOneTickIsRetransmittedAlike(t *testing.T) {
+	for stall := time.Second; stall <= 2400*ms; stall += 200 * ms {
+		t.Run(fmt.Sprint(stall), func(t *testing.T) {
+			expectNoNonceReuse(t)
+			c, guests := startStock(t, rtc.StockFormats, clean, clean)
+			listener, talker := guests[0].active, guests[1]
+			talker.variable = true
+			for range 6 {
+				talker.up.stalledTo = c.now.Add(stall)
+				c.run(stall + 120*ms)
+				ssrc := rtc.SlotSSRC(0, rtc.Audio)
+				for seq, newest := listener.stock.newest[ssrc]-44, listener.stock.newest[ssrc]; seq <= newest; seq++ {
+					listener.sendRTCP(rtc.AppendNack(nil, rtc.VideoSSRC, ssrc, []rtc.Seq{seq}))
+					c.run(2 * ms)
+				}
+				c.run(2 * time.Second)
+			}
+			if c.relays[primary].core.counts[countRetransmitted] == 0 {
+				t.Error("nothing was retransmitted")
+			}
+		})
+	}
+}
+
+// At 600 packets a second a slot's ring grows by itself, and in some seeds in the tick in which a hole is filled.
+func TestVideoWithoutRTXIsRetransmittedAlikeAsItsBitrateRises(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			expectNoNonceReuse(t)
+			formats := rtc.StockFormats
+			formats.SlotVideo[rtc.H264].RTX = 0
+			c, guests := startStock(t, formats, lossy, lossy)
+			c.random, c.real = rand.New(rand.NewPCG(seed, 3)), true
+			c.announce()
+			for range 300 {
+				guests[1].sendFrame(rtc.Video, nalDelta, 7000)
+				c.run(10 * ms)
+			}
+			if c.relays[primary].core.counts[countRetransmitted] == 0 {
+				t.Error("nothing was retransmitted")
+			}
+		})
+	}
+}
+
+// A sender that has stalled before it stamps its packets sends a burst whose timestamps are all fresh, so none of it is held back.
+func TestABurstOfFreshAudioThatLapsItsRingIsRetransmittedAlike(t *testing.T) {
+	for burst := sentAudioSize + 1; burst < 2*sentAudioSize; burst += 6 {
+		t.Run(fmt.Sprint(burst), func(t *testing.T) {
+			expectNoNonceReuse(t)
+			c, guests := startStock(t, rtc.StockFormats, clean, clean)
+			listener, talker, ssrc := guests[0].active, guests[1], rtc.SlotSSRC(0, rtc.Audio)
+			for range 6 {
+				before := listener.stock.newest[ssrc]
+				for range burst {
+					talker.sendFrame(rtc.Audio, 0, 60+c.random.IntN(100))
+				}
+				c.run(150 * ms)
+				newest := listener.stock.newest[ssrc]
+				if int(newest-before) < burst {
+					t.Fatalf("the listener got %d packets of %d", newest-before, burst)
+				}
+				for seq := newest - 44; seq <= newest; seq++ {
+					listener.sendRTCP(rtc.AppendNack(nil, rtc.VideoSSRC, ssrc, []rtc.Seq{seq}))
+					c.run(2 * ms)
+				}
+				c.run(3 * time.Second)
+			}
+		})
+	}
+}

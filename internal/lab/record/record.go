@@ -99,7 +99,7 @@ type Run struct {
 	ClockError time.Duration
 	// Invalid lists what kept the lab from doing as the scenario says, such as a fault that it could not apply.
 	Invalid []string
-	// Crashes describes each time that a node stopped without being told to. A run with one has not passed.
+	// Crashes describes each time that a node stopped without being told to, or tried to reuse an SRTP nonce. A run with one has not passed.
 	Crashes []string
 	// Moves counts the rooms that got another relay, standby or mixer in each second.
 	Moves map[string][]int

@@ -46,6 +46,7 @@ type Place struct {
 	Time    uint32
 	Speaker room.Speaker
 	Playout rtc.PlayoutDelay // of video
+	Records uint16           // how many of its latest packets a video slot has records of, which is a power of two
 }
 
 // A PacketID names a packet by its slot, and by the sequence number that the listener sees.
@@ -143,7 +144,7 @@ func (l *Link) queueFirst(now clock.Time, slot int, at Place, p *trunk.Packet, r
 	next := l.out.add(p.Payload)
 	l.address(&next.header, slot, at, p)
 	// Padding for GSO saves our CPU at the cost of the listener's bandwidth.
-	next.record, next.paddable = record, !l.Bandwidth.Limited()
+	next.record, next.window, next.paddable = record, at.Records, !l.Bandwidth.Limited()
 	return next
 }
 

@@ -30,6 +30,7 @@ type outgoing struct {
 	header   rtc.Header
 	payload  []byte  // in a history, or from Outbox.keep
 	record   *Record // if not nil, where the outbox notes what it has chosen
+	window   uint16  // how many of its SSRC's latest packets may be sent late or again, if over rtc.SealWindow
 	padding  uint8
 	rtcp     bool // the payload is RTCP
 	paddable bool // the outbox may pad it to the size of a GSO batch
@@ -185,7 +186,9 @@ func (o *Outbox) sealBatch(window []outgoing, shapes []shape, to *recipient) []s
 		o.seal(to, &window[rest[tail].index])
 		rest = slices.Delete(rest, tail, tail+1)
 	}
-	o.datagrams = append(o.datagrams, rtc.Datagram{Addr: to.addr, Data: o.sealed[start:], Segment: int(size) - to.cipher.Saving()})
+	if len(o.sealed) > start { // The cipher may have refused them all.
+		o.datagrams = append(o.datagrams, rtc.Datagram{Addr: to.addr, Data: o.sealed[start:], Segment: int(size) - to.cipher.Saving()})
+	}
 	return rest
 }
 
@@ -228,10 +231,10 @@ func (o *Outbox) seal(to *recipient, p *outgoing) {
 		p.header.TransportSeq = p.record.transportSeq
 	case p.rtx:
 		p.record.transportSeq = p.header.TransportSeq
-	default:
+	default: // A burst may have put several packets of one record in the queue. The last is its owner, so even no padding is noted.
 		p.record.transportSeq, p.record.padding = p.header.TransportSeq, p.padding
 	}
-	o.sealed = to.cipher.SealRTPAt(o.sealed, &p.header, p.payload, int(p.padding))
+	o.sealed = to.cipher.SealRTPAt(o.sealed, &p.header, p.payload, int(p.padding), max(rtc.SealWindow, int(p.window)))
 }
 
 // SendPlain sends a datagram that needs no sealing. It must stay as it is until Flush.
