@@ -57,13 +57,70 @@ func TestAHandOverInTheStudioKeepsEverySeatAndSaysWhatStops(t *testing.T) {
 	cyd.until("end.checkVisibility()")
 	// The link that Cyd was sent gives her role again in her own browser, and not in the first host's.
 	ann.visit(c.Edges[0] + "/studio#token=" + cyds)
-	ann.press("", "Manage the show without a seat")
-	ann.press("", "End the show")
 	ann.says("This link is from a former host")
+	ann.until("![go, manage, end].some((button) => button.checkVisibility())")
 	cyd.openInNewTab(c.Edges[0] + "/studio#token=" + cyds)
 	cyd.press("", "Manage the show without a seat")
 	cyd.press("", "End the show")
 	bob.says("The show has ended")
+}
+
+//e2e:cores 4
+func TestAHandOverInTheStudioOutlastsAReloadAndSparesTheLinksOfGuests(t *testing.T) {
+	c, ctx := startOpenManualCell(t), t.Context()
+	r := c.createRoom(cheapRealRoom)
+	first := c.operator.As(r.HostToken)
+	invitation := must(first.Invite(ctx, r.ID))
+	steppedOut := must(first.Token(ctx, r.ID, must(first.Invite(ctx, r.ID)).Speaker)).Token
+	bob := c.openStudio(invitation.Token)
+	bob.enter("Bob")
+	bob.until(`!onAir.hidden`)
+	bob.reload()
+	bob.until("go.checkVisibility()")
+	must(first.Change(ctx, r.ID, room.HandOver, invitation.Speaker))
+	bob.enter("")
+	bob.until("!onAir.hidden && end.checkVisibility()")
+
+	cyd := c.openStudio(steppedOut)
+	cyd.enter("Cyd")
+	cyd.until(`!onAir.hidden`)
+	bob.until("(window.confirm = () => true)")
+	bob.press("", "End the show")
+	cyd.says("The show has ended")
+}
+
+// The host has made the stream key too, so an encoder shows no more than an invitation does.
+//
+//e2e:shared 2
+func TestAGuestWhoHasStreamedByRTMPGetsTheRoleFromTheirSeat(t *testing.T) {
+	t.Parallel()
+	ctx, film, c := t.Context(), broadcastFilm(t), planCell(t)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	r := openRealRoom(c, cheapRealRoom)
+	host := c.operator.As(r.HostToken)
+	ben, mo := must(host.Invite(ctx, r.ID)), must(host.InviteAs(ctx, r.ID, api.InvitationRequest{Moderator: true}))
+	for maker, guest := range map[*api.Client]api.Invitation{host: mo, c.operator: ben} {
+		key := must(maker.StreamKey(ctx, r.ID, api.StreamKeyRequest{Speaker: guest.Speaker}))
+		encoder := startBroadcaster(t, film, key.URL+"/"+key.Key)
+		eventually(t, "the encoder's seat", func() bool { return new(c.seatsOf(r.ID)).Find(guest.Speaker) >= 0 })
+		if _, err := host.Change(ctx, r.ID, room.HandOver, guest.Speaker); api.CodeOf(err) != api.NotSeated {
+			t.Fatalf("a hand-over to an encoder gets %v", err)
+		}
+		must(host.Change(ctx, r.ID, room.Leave, guest.Speaker))
+		eventually(t, "the encoder's end", func() bool { return !encoder.running() })
+	}
+	if _, err := host.Change(ctx, r.ID, room.HandOver, ben.Speaker); api.CodeOf(err) != api.NotSeated {
+		t.Fatalf("a hand-over that a copy of the invitation could take gets %v", err)
+	}
+	join := api.SeatChange{Op: room.Join, Client: "a secret"}
+	must(host.As(ben.Token).ChangeSeat(ctx, r.ID, join))
+	must(host.Change(ctx, r.ID, room.HandOver, ben.Speaker))
+	if moderators := c.seatsOf(r.ID).Moderators; len(moderators) > 0 {
+		t.Errorf("%v still moderate", moderators)
+	}
+	must(host.As(mo.Token).Change(ctx, r.ID, room.Join, mo.Speaker))
+	must(host.As(must(host.As(ben.Token).Claim(ctx, r.ID, join.Client)).Token).EndRoom(ctx, r.ID))
 }
 
 //e2e:shared 2
@@ -156,7 +213,7 @@ func TestSeatsHandOversAndMessagesHoldBesideNodesOfTheLastRelease(t *testing.T) 
 	check(guest.Err())
 	must(host.As(guest.Token()).Invite(ctx, r.ID))
 
-	// The relay cannot say which client has connected, and the later one's leave must still free the seat.
+	// The relay is of the last release too.
 	later := must(speaker.Join(ctx, speaker.Config{Control: newerNode, Token: guest.Token()}))
 	if check(later.Leave(ctx)); new(c.seatsOf(r.ID)).Find(who) >= 0 {
 		t.Error("the later client has left, and the seat is still taken")

@@ -91,9 +91,9 @@ func TestAFormerHostsStreamKeyTakesNoSeat(t *testing.T) {
 	early := startBroadcaster(t, film, key.URL+"/"+key.Key)
 	c.node("edge-0").awaitLog("an encoder has its seat")
 	must(c.operator.Change(ctx, r.ID, room.HandOver, successor))
-	if startBroadcaster(t, film, key.URL+"/"+key.Key).expectRefusal("made by a former host"); !early.running() {
-		t.Errorf("the hand-over has cut off an encoder: %s", &early.output)
-	}
+	early.expectRefusal("made by a former host")
+	eventually(t, "the encoder's seat to be freed", func() bool { return new(c.seatsOf(r.ID)).Find(successor) < 0 })
+	startBroadcaster(t, film, key.URL+"/"+key.Key).expectRefusal("made by a former host")
 }
 
 //e2e:shared 2

@@ -20,7 +20,7 @@ The ledger gave a seat to the client that joined last, and only the relays knew 
 | The node that passes an offer on watches for its handshake | That node can die, and its mirror may not show the contest yet. |
 | Ask who is heard, as for WHIP | A client that connects and leaves within one poll is never heard, and its leave would not free the seat. So a relay remembers its last client. |
 | The relay waits for the ledger before it switches | The speakers' path waits for nothing. |
-| **List a seat's clients in the seats, and have every control node ask the relays while there are several** | Chosen. A leave or a claim in such a seat asks too, so its answer does not depend on a poll. |
+| **List a seat's clients in the seats, and have every control node ask the relays while there are several** | Chosen. A leave or a hand-over in such a seat asks too, so its answer does not depend on a poll. |
 
 ## Details
 
@@ -29,7 +29,7 @@ The ledger gave a seat to the client that joined last, and only the relays knew 
 - A later client may have connected to relays that died before anyone asked them. So while all relays are newer than its join, an earlier client's offers wait until its 20 s are over. That replaces a head start of 5 s, and the read of the ledger that each named offer made in a failover with no standby.
 - A first version let the connected client switch its devices while a later one was connecting. An encoder turns them on only once, so a `video_off` in that time would have hidden it for good.
 - A WHIP session is listed like any client, but the end of the latest session is still judged by who is heard.
-- A join with no client's name empties the list, and the last two sessions decide as before. The same holds when a node of format 8 has dropped the list. During an upgrade, a failed join can therefore still keep a seat until its timeout.
+- A join with no client's name empties the list, and the last two sessions decide as before.
 
 ## Cost
 
@@ -37,5 +37,5 @@ A seat that has had one client costs nothing. A join in a taken seat now writes 
 
 ## Tests
 
-internal/control/clients_test.go has every order of three leaves, a client that dies, and a list that an older node has dropped. `TestARemountedSpeakerKeepsTheSeatAndAFailedJoinFreesIt` in e2e holds a join up in a browser.
+internal/control/clients_test.go has every order of three leaves, and a client that dies. `TestARemountedSpeakerKeepsTheSeatAndAFailedJoinFreesIt` in e2e holds a join up in a browser.
 The expected failure `TestAReplacedClientThatNoRelayRemembersIsRefused` asked a relay alone, which cannot know. It is now a test of control, with a relay that remembers nothing.

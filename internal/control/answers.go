@@ -7,7 +7,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/wire/api"
@@ -82,7 +81,7 @@ const (
 // sideOf returns the side that keeps a caller's answers. It stays the same when the host's role is handed over.
 func (u *update) sideOf(c ledger.Caller, class string) ledger.Side {
 	switch {
-	case isMessages(class) && !u.predates(format.MessageAnswers):
+	case isMessages(class):
 		return ledger.Messages
 	case budgets[class].side == ledger.Viewers:
 		return ledger.Viewers

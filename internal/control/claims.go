@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"kiteline.dev/kiteline/internal/ledger"
@@ -11,20 +12,23 @@ import (
 )
 
 // A host sees every token that they make for another speaker, so such a token must not give them a role back after a hand-over.
-// One that they renewed expires with their role. One of an invitation stays good for a plain guest, but gives no higher rank.
-// In either case the client that has the seat can claim a token of its own. See journal/hand-over.md.
+// It stays good for a plain guest whom a host has invited, and otherwise expires. It gives no higher rank. The hand-over stores
+// the secret of each seat's client, and only that secret claims another token. See [room.Secrets] and journal/hand-over.md.
 
-// claimToken is the change that decides a claim. It makes no event, and its answer is not kept, since a repeat is decided alike.
-const claimToken room.Op = "claim_token"
+// These changes make no event, and their answers are not kept, since a repeat is decided alike.
+const (
+	claimToken room.Op = "claim_token" // decides a claim
+	giveToken  room.Op = "give_token"  // records that the operator has made a token for a host's guest
+)
 
 func makerIsDeposed(seats *room.Seats, maker room.Speaker) bool {
 	return maker != room.Nobody && seats.RankOf(maker) < room.SpeakFor.LowestRank()
 }
 
 // hasExpired reports whether a token that a host has renewed for a speaker has ended with that host's role.
-// The successor's counts as their invitation until they have claimed another, so that the room is never left with no host.
+// For a speaker who has nothing else but a host's invitation, it counts as that invitation.
 func hasExpired(seats *room.Seats, who, maker room.Speaker) bool {
-	return makerIsDeposed(seats, maker) && (who != seats.HostNow() || !seats.Unclaimed(who))
+	return makerIsDeposed(seats, maker) && !seats.Unclaimed(who)
 }
 
 // lacksRole reports whether a speaker has a role that their token does not give, because a former host has made it.
@@ -38,7 +42,7 @@ func makerExpired() *api.Error {
 
 func roleUnclaimed(id room.ID) *api.Error {
 	return refuse(api.Unauthorized, "a former host made this token, so it gives no role; "+
-		"use the token that the client in the seat gets from POST /v1/rooms/%s/claims, or ask for a new one", id)
+		"use the token that the client which had the seat gets from POST /v1/rooms/%s/claims, or ask for a new one", id)
 }
 
 var (
@@ -49,34 +53,109 @@ var (
 		[]room.Op{room.Join, room.Unmute, room.Rename, room.MicOn, room.CameraOn, room.ScreenOn, offerRefused, offerTaken, offerUnused})
 )
 
-// checkToken refuses a change for which a token from a former host is no longer good.
-func (u *update) checkToken(c *room.Change, r *Request) *api.Error {
-	seat := u.Seats.Find(c.By)
-	inOwnSeat := c.Speaker == c.By && seat >= 0 && u.isPresent(seat, r.Session)
-	switch {
-	case hasExpired(&u.Seats, c.By, r.Maker):
-		if !inOwnSeat || !slices.Contains(withdrawals, c.Op) || u.Tally.Sessions[seat].Maker != r.Maker {
-			return makerExpired()
+// soleClient returns the client that has taken a seat, if it has a name and no other has joined there since. Otherwise it returns 0.
+func (u *update) soleClient(seat int) uint64 {
+	if clients := u.clientsIn(seat); clients.Contested() || len(clients.Gone) > 0 {
+		return 0
+	}
+	return u.Tally.Sessions[seat].Latest
+}
+
+// findSecret returns the secret of the client that has a seat, or 0. If others have joined there, only the relays' word counts, since
+// anyone with a copy of the token can join. An encoder has no secret, as it could claim nothing.
+func (u *update) findSecret(seat int, connected []uint64) uint64 {
+	secret := u.soleClient(seat)
+	if secret == 0 {
+		clients := u.clientsIn(seat)
+		for _, id := range connected {
+			clients = clients.Connected(id)
 		}
-	case lacksRole(&u.Seats, c.By, r.SeenBy) && !u.Seats.Ended:
-		// A successor who has had no seat yet has only the invitation, so whoever comes first with it is taken for them.
-		comesFirst := c.Op == room.Join && u.Seats.Unclaimed(c.By)
-		unseated := c.Speaker == c.By && seat < 0 && (comesFirst || c.Op == room.Leave)
-		if !unseated && (!inOwnSeat || !slices.Contains(ownSeatOps, c.Op)) {
-			return roleUnclaimed(u.ID)
+		// One relay may still remember a client that has been replaced at the other.
+		current := slices.DeleteFunc(slices.Clone(connected), func(id uint64) bool { return slices.Contains(clients.Gone, id) })
+		if current = slices.Compact(current); len(current) == 1 {
+			secret = current[0]
 		}
 	}
-	return nil
+	if secret == u.Tally.Encoders[seat] {
+		return 0
+	}
+	return secret
 }
 
-// isPresent reports whether a session is one of a seat's present clients.
-func (u *update) isPresent(seat int, session uint64) bool {
-	_, present := u.clientsIn(seat).Find(session)
-	return present || hasSeat(u.Tally.Sessions[seat], session)
+// findSecrets returns the secrets that a change is to bind.
+func (u *update) findSecrets(c *room.Change, r *Request) room.Secrets {
+	found := room.Secrets{}
+	for _, who := range u.Seats.Exposed(c) {
+		if seat := u.Seats.Find(who); seat >= 0 {
+			found[who] = u.findSecret(seat, r.connected[who])
+		}
+	}
+	maps.DeleteFunc(found, func(_ room.Speaker, secret uint64) bool { return secret == 0 })
+	return found
 }
 
-// checkOfferer refuses an offer under an invitation that lacks its speaker's role, unless its client has the seat.
-func (s *server) checkOfferer(ctx context.Context, r *ledger.Room, k Keyed, o *api.Offer) *api.Error {
+// inDoubt returns the speakers whose secrets a change may need, and only the relays know.
+func (u *update) inDoubt(c *room.Change) []room.Speaker {
+	if u.Seats.RankOf(c.By) < room.RankHost {
+		return nil
+	}
+	return slices.DeleteFunc(u.Seats.Exposed(c), func(who room.Speaker) bool {
+		seat := u.Seats.Find(who)
+		if seat < 0 || u.soleClient(seat) != 0 {
+			return true
+		}
+		hasOwnToken := !u.Seats.Unclaimed(who) && u.Tally.Sessions[seat].Maker == room.Nobody
+		return hasOwnToken && len(u.clientsIn(seat).Present) == 0
+	})
+}
+
+// secretOf returns the secret that claims a speaker's token, or 0.
+func (u *update) secretOf(who room.Speaker) uint64 {
+	secret, seat := u.Seats.Identities.Secrets[who], u.Seats.Find(who)
+	if secret != 0 || !u.Seats.HasUnboundRoles() || seat < 0 {
+		return secret
+	}
+	// A node of format 9 has left none, so it is taken from the seat as that is now.
+	if present := u.clientsIn(seat).Present; len(present) > 0 && present[0].Connected {
+		return present[0].ID
+	}
+	return u.soleClient(seat)
+}
+
+// checkToken refuses a change for which a token from a former host is no longer good.
+func (u *update) checkToken(c *room.Change, r *Request) *api.Error {
+	expired := hasExpired(&u.Seats, c.By, r.Maker)
+	if !expired && (u.Seats.Ended || !lacksRole(&u.Seats, c.By, r.SeenBy)) {
+		return nil
+	}
+	var allowed []room.Op
+	switch seat, secret := u.Seats.Find(c.By), u.secretOf(c.By); {
+	case c.Speaker != c.By:
+	case secret != 0 && secret == r.Session && expired:
+		allowed = withdrawals
+	case secret != 0 && secret == r.Session:
+		allowed = ownSeatOps
+	case secret != 0:
+	case seat >= 0:
+		// A client with no secret, such as a WHIP encoder, must still be able to stop.
+		if s := u.Tally.Sessions[seat]; hasSeat(s, r.Session) && s.Maker == r.SeenBy {
+			allowed = withdrawals
+		}
+	case u.Seats.HasUnboundRoles() && u.Seats.Unclaimed(c.By):
+		// A node of format 9 gives a role to a guest with no seat, and the room would otherwise have no host.
+		allowed = []room.Op{room.Join}
+	}
+	switch {
+	case slices.Contains(allowed, c.Op):
+		return nil
+	case expired:
+		return makerExpired()
+	}
+	return roleUnclaimed(u.ID)
+}
+
+// checkOfferer refuses an offer under an invitation that lacks its speaker's role, unless its client has the speaker's secret.
+func (s *server) checkOfferer(ctx context.Context, r *ledger.Room, o *api.Offer) *api.Error {
 	c := holder(ctx)
 	if !lacksRole(&r.Seats, c.Speaker, c.SeenBy()) {
 		return nil
@@ -85,9 +164,7 @@ func (s *server) checkOfferer(ctx context.Context, r *ledger.Room, k Keyed, o *a
 	if err != nil {
 		return refusalOf(r.ID, err)
 	}
-	u := update{Amendment: ledger.Amendment{File: files[0]}}
-	whipSession := hashOf(k.Key)
-	if seat := u.Seats.Find(c.Speaker); seat < 0 || !u.isPresent(seat, hashOfName(o.Client)) && !u.isPresent(seat, whipSession) {
+	if u := (update{Amendment: ledger.Amendment{File: files[0]}}); u.secretOf(c.Speaker) != hashOf(o.Client) {
 		return roleUnclaimed(r.ID)
 	}
 	return nil
@@ -96,27 +173,49 @@ func (s *server) checkOfferer(ctx context.Context, r *ledger.Room, k Keyed, o *a
 func (s *server) claim(ctx context.Context, in *inRoomBody[api.ClaimRequest]) (*output[api.Claim], error) {
 	c := holder(ctx)
 	r, refusal := s.lookUp(ctx, in.Room, nothing)
-	if refusal != nil || !makerIsDeposed(&r.Seats, c.Maker) && !lacksRole(&r.Seats, c.Speaker, c.SeenBy()) {
+	if refusal != nil || !needsClaim(&r.Seats, c.Holder) {
 		return respond(api.Claim{}, refusal)
 	}
-	change := room.Change{Op: claimToken, Speaker: c.Speaker, By: c.Speaker}
-	_, refusal = s.submit(ctx, &Request{Room: in.Room, Change: change, Session: hashOfName(in.Body.Client)})
-	own := token.Speaker(in.Room, c.Speaker)
-	own.User = c.User
-	return respond(api.Claim{Token: s.signAt(own, s.clock.Now())}, refusal)
+	claim := &Request{Room: in.Room, Change: room.Change{Op: claimToken, Speaker: c.Speaker, By: c.Speaker}, Session: hashOf(in.Body.Client)}
+	_, refusal = s.submit(ctx, claim)
+	return respond(api.Claim{Token: s.signAt(claimed(&claim.State.Seats, c.Holder), s.clock.Now())}, refusal)
 }
 
-// claim decides whether a request's client gets a token of its own.
-func (u *update) claim(c *room.Change, r *Request) *api.Error {
-	if seat := u.Seats.Find(c.By); seat < 0 || !u.owns(seat, r.Session) {
-		return refuse(api.Unauthorized, "a former host made this token, and only the client that has the seat can claim another; "+
-			"take the seat under that client's name, or ask for a new token")
+// needsClaim reports whether a token falls short of what its speaker may do.
+func needsClaim(seats *room.Seats, h token.Holder) bool {
+	return hasExpired(seats, h.Speaker, h.Maker) || lacksRole(seats, h.Speaker, h.SeenBy())
+}
+
+// claimed returns the holder of the token that a claim gives in exchange for h's.
+func claimed(seats *room.Seats, h token.Holder) token.Holder {
+	own := token.Speaker(h.Room, h.Speaker)
+	if own.User = h.User; !seats.Moderates(h.Speaker) {
+		own.FormerHost = h.SeenBy() // The former host may have sat in an absent guest's seat, to wait for that guest's promotion.
 	}
-	u.noteOwnToken(c.By)
+	return own
+}
+
+// claim decides whether a request's client gets another token.
+func (u *update) claim(c *room.Change, r *Request) *api.Error {
+	if u.secretOf(c.By) != r.Session {
+		return refuse(api.Unauthorized, "a former host made this token, and only the client that had the seat when the roles changed "+
+			"can claim another; claim under that client's name, or ask the operator for a new token")
+	}
+	if u.Seats.Moderates(c.By) {
+		u.noteOwnToken(c.By)
+	}
 	return nil
 }
 
-// noteOwnToken records that a speaker has a token which no host has seen. Their invitation then takes no seat while they have a role.
+// noteOperatorsToken records that the operator has made a token for a speaker. They can then be given a role without a secret.
+func (s *server) noteOperatorsToken(ctx context.Context, r *ledger.Room, who room.Speaker) (refusal *api.Error) {
+	if c := holder(ctx); c.Role == token.Operator && !c.Edge && r.Seats.Unclaimed(who) {
+		_, refusal = s.submit(ctx, &Request{Room: r.ID, Change: room.Change{Op: giveToken, Speaker: who, By: c.Speaker}})
+	}
+	return refusal
+}
+
+// noteOwnToken records that a speaker has been given a token which no host has seen.
 func (u *update) noteOwnToken(who room.Speaker) {
 	if u.Seats.Unclaimed(who) {
 		u.Seats.Claim(who)

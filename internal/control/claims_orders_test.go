@@ -41,6 +41,9 @@ func TestAFormerHostsCopyOpensNoRouteOfARoleBeforeOrAfterTheEnd(t *testing.T) {
 				p := newFront(t, Config{Admission: "off"}).panel()
 				bearer := makeToken(p)
 				must(p.device(name, bearer).change(room.Join))
+				if name == "" { // The hand-over would be refused otherwise.
+					must(p.operator.Token(t.Context(), p.id, token.HolderOf(bearer).Speaker))
+				}
 				must(p.do(ada, room.HandOver, token.HolderOf(bearer).Speaker))
 				for _, guess := range []string{"", "other"} {
 					copied := p.device(guess, bearer)

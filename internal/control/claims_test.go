@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/wire/api"
 	"kiteline.dev/kiteline/internal/wire/token"
@@ -122,54 +123,96 @@ func TestAHostWhoJoinsInTheirSuccessorsSeatWithoutConnectingClaimsNothing(t *tes
 
 func TestASuccessorWhoClaimsNothingKeepsTheirSeat(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"guest", ""} {
-		p := newFront(t, Config{}).panel()
-		invitation := must(p.as(ada).Invite(t.Context(), p.id))
-		guest := p.device(name, invitation.Token)
-		must(guest.change(room.Join))
-		must(p.do(ada, room.HandOver, invitation.Speaker))
-		must(guest.Room(t.Context(), p.id))
-		must(guest.offer())
-		for _, op := range []room.Op{room.MicOff, room.MicOn, room.Mute, room.Unmute} {
-			must(guest.change(op))
-		}
-		refused(t, api.Unauthorized)(guest.EndRoom(t.Context(), p.id))
+	p := newFront(t, Config{}).panel()
+	invitation := must(p.as(ada).Invite(t.Context(), p.id))
+	guest := p.device("guest", invitation.Token)
+	must(guest.change(room.Join))
+	must(p.do(ada, room.HandOver, invitation.Speaker))
+	must(guest.Room(t.Context(), p.id))
+	must(guest.offer())
+	for _, op := range []room.Op{room.MicOff, room.MicOn, room.Mute, room.Unmute, room.Leave, room.Join} {
+		must(guest.change(op))
 	}
+	refused(t, api.Unauthorized)(guest.EndRoom(t.Context(), p.id))
 }
 
-func TestASuccessorWithNoSeatGetsTheRoleByTakingOne(t *testing.T) {
+func TestARoleThatACopyOfTheInvitationCouldTakeIsNotGiven(t *testing.T) {
 	t.Parallel()
-	for _, renewed := range []bool{false, true} {
-		p := newFront(t, Config{}).panel()
-		invitation := must(p.as(ada).Invite(t.Context(), p.id))
-		copies := []string{invitation.Token, must(p.as(ada).Token(t.Context(), p.id, invitation.Speaker)).Token}
-		must(p.do(ada, room.HandOver, invitation.Speaker))
-		guest := p.device("guest", copies[0])
-		if renewed {
-			guest = p.device("guest", copies[1])
+	seatings := map[string]func(p *panel, bearer string){
+		"no seat":           func(*panel, string) {},
+		"a nameless client": func(p *panel, bearer string) { must(p.device("", bearer).change(room.Join)) },
+		"an RTMP encoder":   func(p *panel, bearer string) { must(p.device(api.EncoderClient+"1", bearer).change(room.Join)) },
+		"a WHIP encoder":    func(p *panel, bearer string) { p.raw("POST "+p.path("/whip"), bearer, "", goodOffer) },
+	}
+	for seating, seat := range seatings {
+		for _, role := range []room.Op{room.HandOver, room.Promote} {
+			t.Run(seating+", and "+string(role), func(t *testing.T) {
+				p, ctx := newFront(t, Config{Admission: "off"}).panel(), t.Context()
+				invitation := must(p.as(ada).Invite(ctx, p.id))
+				if seat(p, invitation.Token); role == room.Promote {
+					must(p.do(ada, room.HandOver, mo))
+				}
+				before := p.state().Version
+				refused(t, api.NotSeated)(p.operator.Change(ctx, p.id, role, invitation.Speaker))
+				if p.state().Version != before {
+					t.Errorf("the refusal has changed the room to %+v", p.state())
+				}
+				own := must(p.operator.Token(ctx, p.id, invitation.Speaker)).Token
+				must(p.operator.Change(ctx, p.id, role, invitation.Speaker))
+				p.expectNoRoleAtAnyRoute(t, invitation.Token, "with a token from the operator")
+				refused(t, api.Unauthorized)(p.device("copy", invitation.Token).change(room.Join))
+				refused(t, api.Unauthorized)(p.device("copy", invitation.Token).claim())
+				must(p.operator.As(own).Bans(ctx, p.id))
+			})
 		}
-		must(guest.Room(t.Context(), p.id))
-		refused(t, api.Unauthorized)(guest.EndRoom(t.Context(), p.id))
-		refused(t, api.Unauthorized)(guest.Tracks(t.Context(), p.id))
-		refused(t, api.Unauthorized)(guest.claim())
-		must(guest.change(room.Join))
-		own := must(guest.claim()).Token
-		for _, copied := range copies {
-			p.expectPowerless(t, copied)
-		}
-		must(p.operator.As(own).EndRoom(t.Context(), p.id))
 	}
 }
 
-func TestASuccessorWhoHasUsedATokenFromTheOperatorLeavesNothingToClaim(t *testing.T) {
+func TestAHostPromotesTheirOwnGuestWhoHasNoSeat(t *testing.T) {
+	t.Parallel()
+	p := newFront(t, Config{}).panel()
+	must(p.do(ada, room.HandOver, ben))
+	invitation := must(p.as(ben).Invite(t.Context(), p.id))
+	must(p.do(ben, room.Promote, invitation.Speaker))
+	must(p.operator.As(invitation.Token).Bans(t.Context(), p.id))
+}
+
+func TestTheCopiedLinkOfAHostsGuestOutlastsAHandOver(t *testing.T) {
+	t.Parallel()
+	p := newFront(t, Config{}).panel()
+	link := must(p.as(ada).Token(t.Context(), p.id, must(p.as(ada).Invite(t.Context(), p.id)).Speaker)).Token
+	must(p.do(ada, room.HandOver, ben))
+	must(p.device("guest", link).change(room.Join))
+	must(p.device("guest", link).offer())
+}
+
+func TestAFormerHostWhoSatInAnAbsentGuestsSeatGetsNoLaterRole(t *testing.T) {
+	t.Parallel()
+	p := newFront(t, Config{}).panel()
+	who := p.invite(api.InvitationRequest{})
+	squatter := p.device("copy", must(p.as(ada).Token(t.Context(), p.id, who)).Token)
+	must(squatter.change(room.Join))
+	must(p.do(ada, room.HandOver, ben))
+	exchanged := must(squatter.claim()).Token
+	must(p.device("copy", exchanged).change(room.Leave))
+	must(p.do(ben, room.Promote, who))
+	p.expectNoRoleAtAnyRoute(t, exchanged, "after the promotion")
+	refused(t, api.Unauthorized)(p.device("copy", exchanged).claim())
+}
+
+// A node of format 9 drops the secrets whenever it writes the seats.
+func TestTheSeatsClientClaimsARoleWhoseSecretAnOlderNodeHasDropped(t *testing.T) {
 	t.Parallel()
 	p := newFront(t, Config{}).panel()
 	invitation := must(p.as(ada).Invite(t.Context(), p.id))
-	guest := p.device("guest", must(p.operator.Token(t.Context(), p.id, invitation.Speaker)).Token)
+	guest := p.device("guest", invitation.Token)
 	must(guest.change(room.Join))
 	must(p.do(ada, room.HandOver, invitation.Speaker))
-	must(guest.change(room.Leave))
+	seats := p.storedSeats()
+	seats.Identities.Secrets, seats.Identities.GuestsAtHandOver = nil, 0
+	must(p.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.SeatsKey(p.id), seats)}}))
 	p.expectPowerless(t, invitation.Token)
+	must(p.operator.As(must(guest.claim()).Token).EndRoom(t.Context(), p.id))
 }
 
 func TestAHandOverDemotesOnlyTheHostsModeratorsWhoHaveNoSeat(t *testing.T) {

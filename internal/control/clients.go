@@ -5,11 +5,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -30,8 +30,11 @@ var (
 	errLeaveWaits = errors.New("a later client has joined in this seat, which is freed unless that one connects; ask again with the same key")
 )
 
-// clientsIn returns a seat's clients. A join that names no client, or one at a node of format 8, changes
-// only the sessions, and those then have the last word.
+// connections has, for some speakers, the client that has last connected in their seat at each relay that has had one.
+// A client whose offer gave no name is 0.
+type connections map[room.Speaker][]uint64
+
+// clientsIn returns a seat's clients. A join that names no client changes only the sessions, and those then have the last word.
 func (u *update) clientsIn(seat int) room.Clients {
 	if clients := u.Seats.Clients[seat]; clients.Latest().ID == u.Tally.Sessions[seat].Latest {
 		return clients
@@ -65,20 +68,27 @@ func (u *update) joinClient(seat int, r *Request) room.Clients {
 	return clients.Joined(r.Session, u.now)
 }
 
-// learnConnections records what the relays have said of a contested seat, or returns errAskRelays if the request depends on that.
+// learnConnections records what the relays have said of a contested seat, or returns errAskRelays if the request depends on their word.
 func (u *update) learnConnections(c *room.Change, r *Request) *api.Error {
-	seat := u.Seats.Find(c.Speaker)
-	if seat < 0 || c.Op != noteConnections && c.Op != claimToken && (c.Op != room.Leave || r.Session == 0) {
-		return nil
+	seat, inDoubt := u.Seats.Find(c.Speaker), u.inDoubt(c)
+	settles := c.Op == noteConnections || c.Op == room.Leave && r.Session != 0 || c.Op == claimToken && u.Seats.HasUnboundRoles()
+	if settles = settles && seat >= 0; settles && u.clientsIn(seat).Contested() {
+		inDoubt = []room.Speaker{c.Speaker}
 	}
-	clients := u.clientsIn(seat)
-	if clients.Contested() && !r.askedRelays {
+	if len(inDoubt) > 0 && !r.askedRelays {
+		r.connected = connections{}
+		for _, who := range inDoubt {
+			r.connected[who] = nil
+		}
 		return errAskRelays
 	}
-	for _, id := range r.connected {
-		clients = clients.Connected(id)
+	if settles {
+		clients := u.clientsIn(seat)
+		for _, id := range r.connected[c.Speaker] {
+			clients = clients.Connected(id)
+		}
+		u.setClients(seat, clients)
 	}
-	u.setClients(seat, clients)
 	return nil
 }
 
@@ -117,11 +127,17 @@ func (s *server) submitWithConnections(ctx context.Context, r *Request) *api.Err
 	if refusal != errAskRelays {
 		return refusal
 	}
-	connected, complete := s.connectedClients(ctx, &r.State.Placement, r.Room, r.changeIn(&r.State.Seats).Speaker)
-	if !complete && r.Change.Op == room.Leave && s.predates(format.Claims) {
-		connected = append(connected, 0) // A relay of format 8 cannot say, so the latest client counts as connected, as it does in that build.
+	speakers := slices.Collect(maps.Keys(r.connected))
+	answers := make([][]uint64, len(speakers))
+	var asking sync.WaitGroup
+	for i, who := range speakers {
+		asking.Go(func() { answers[i], _ = s.connectedClients(ctx, &r.State.Placement, r.Room, who) })
 	}
-	r.connected, r.askedRelays, r.Answered = connected, true, false
+	asking.Wait()
+	for i, who := range speakers {
+		r.connected[who] = answers[i]
+	}
+	r.askedRelays, r.Answered = true, false
 	return s.queue.submit(ctx, r)
 }
 
@@ -161,7 +177,8 @@ func (s *server) settleContest(ctx context.Context, id room.ID, seat int, latest
 		for _, client := range connected {
 			known = known.Connected(client)
 		}
-		note := &Request{Room: id, Key: rand.Text(), Caller: Caller{Role: token.Guest}, connected: connected, askedRelays: true}
+		note := &Request{Room: id, Key: rand.Text(), Caller: Caller{Role: token.Guest}, connected: connections{who: connected}}
+		note.askedRelays = true
 		note.Change = room.Change{Op: noteConnections, Speaker: who, By: who}
 		if complete && known.Present[0].Left && !known.Held(s.clock.Now()) {
 			note.Change.Op, note.Session = room.Leave, known.Present[0].ID
@@ -183,13 +200,9 @@ func pollLimit(c room.Client, now clock.Time) time.Duration {
 }
 
 // checkUnconnected refuses a change that must not have the field unconnected.
-func (s *server) checkUnconnected(c *api.SeatChange) *api.Error {
-	switch {
-	case !c.Unconnected:
-	case c.Op != room.Leave || c.Client == "":
+func checkUnconnected(c *api.SeatChange) *api.Error {
+	if c.Unconnected && (c.Op != room.Leave || c.Client == "") {
 		return refuse(api.BadRequest, "only a leave that names its client takes unconnected")
-	case s.predates(format.Claims): // A node of format 8 may have dropped the record of the earlier client, and refuses the field too.
-		return refuse(api.BadRequest, "a leave takes unconnected only once the cell's upgrade is finished")
 	}
 	return nil
 }

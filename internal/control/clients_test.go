@@ -140,16 +140,3 @@ func TestAConnectedClientThatJoinsAgainHasItsSeatBack(t *testing.T) {
 	must(onAir.change(room.VideoOff))
 	must(onAir.change(room.Leave))
 }
-
-// A node of format 8 drops the clients whenever it writes the seats, and keeps only the sessions.
-func TestTheLatestClientHasASeatWhoseClientsAnOlderNodeHasDropped(t *testing.T) {
-	t.Parallel()
-	p := newFront(t, Config{}).panel()
-	devices := p.devicesOfMo(t, "earlier", "later")
-	seats := p.storedSeats()
-	clear(seats.Clients[:])
-	must(p.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.SeatsKey(p.id), seats)}}))
-	refused(t, api.NotSeated)(devices[0].change(room.Leave))
-	must(devices[1].offer())
-	must(devices[1].change(room.Leave))
-}

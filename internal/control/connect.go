@@ -89,7 +89,7 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 	case isReplaced(&r.Seats, who, o.Client):
 		return api.Answer{}, refusalOf(id, trunk.ErrReplaced)
 	}
-	if refusal := s.checkOfferer(ctx, &r, k, &o); refusal != nil {
+	if refusal := s.checkOfferer(ctx, &r, &o); refusal != nil {
 		return api.Answer{}, refusal
 	}
 	slots := s.relaySlots.of(assignment)

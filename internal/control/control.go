@@ -273,7 +273,7 @@ func (s *server) work(ctx context.Context) {
 	var wg sync.WaitGroup
 	batcher := NewBatcher(s.cell, s.admission)
 	batcher.Salts, batcher.RelayTime = s.roomIDSalts, s.relayTime
-	batcher.predates, batcher.timeline = s.predates, s.signals.timelineHash
+	batcher.timeline = s.signals.timelineHash
 	batcher.webhook = s.config.Webhook != ""
 	wg.Go(func() { s.queue.serve(ctx, batcher, s.ledger, s.clock, ledger.BatchInterval) })
 	wg.Go(func() { s.signals.follow(ctx) })

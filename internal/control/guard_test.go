@@ -186,8 +186,8 @@ func (f *front) recast(id room.ID, name string, credentials map[string]string) {
 	ctx := f.Context()
 	switch name {
 	case "new-host", "former-host":
-		must(f.operator.Change(ctx, id, room.HandOver, 2))
 		credentials["new-host"], credentials["former-host"] = must(f.operator.Token(ctx, id, 2)).Token, credentials["host"]
+		must(f.operator.Change(ctx, id, room.HandOver, 2))
 	case "banned-viewer":
 		must(f.operator.ChangeUser(ctx, id, room.BanUser, "ann"))
 		credentials[name] = credentials["viewer"]

@@ -11,7 +11,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -174,7 +173,7 @@ func (s *server) changeSeat(ctx context.Context, in *keyedBody[api.SeatChange]) 
 	if c.Backstage = in.Body.Backstage; c.Backstage && !c.ToBackstage() && !slices.Contains(revocationOps, c.Op) {
 		return nil, reply(refuse(api.BadRequest, "only accept takes backstage, and %s does not; use the change backstage first", c.Op))
 	}
-	if refusal := s.checkUnconnected(&in.Body); refusal != nil {
+	if refusal := checkUnconnected(&in.Body); refusal != nil {
 		return nil, reply(refusal)
 	}
 	c.User.ID = in.Body.User
@@ -225,7 +224,7 @@ func (s *server) ask(ctx context.Context, in *keyedBody[api.SeatRequest]) (*outp
 func (s *server) nameGuest(ctx context.Context, id room.ID, k Keyed, c room.Change) (*output[api.Invitation], error) {
 	r := &Request{Room: id, Key: k.key(), Change: c}
 	r.namesAnother = c.Op == room.Invite && holder(ctx).name(c.User) != nil
-	if holder(ctx).Role != token.Operator && !s.predates(format.Claims) { // A node of format 8 would drop the record of claims.
+	if holder(ctx).Role != token.Operator {
 		r.inviter = holder(ctx).Speaker
 	}
 	event, refusal := s.submit(ctx, r)
@@ -271,7 +270,7 @@ func (s *server) follow(ctx context.Context, in *struct {
 	st := newStream(in.Room, holder(ctx).Speaker, in.After)
 	st.operator, st.maker, st.seenBy = holder(ctx).Role == token.Operator, holder(ctx).Maker, holder(ctx).SeenBy()
 	renewed := token.Speaker(st.room, st.who)
-	renewed.User, renewed.Maker, renewed.Inviter = holder(ctx).User, st.maker, holder(ctx).Inviter
+	renewed.User, renewed.Maker, renewed.Inviter, renewed.FormerHost = holder(ctx).User, st.maker, holder(ctx).Inviter, holder(ctx).FormerHost
 	sign := func() string { return s.signAt(renewed, s.clock.Now()) }
 	// With no bookmark, nothing says whether a cold start has undone an event that the client has heard.
 	st.mayHaveUndone = in.Bookmark == "" && in.After > 0 && r.Seats.Identities.Timeline != s.signals.timelineHash()

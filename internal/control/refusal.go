@@ -29,6 +29,7 @@ var codes = []struct {
 	{room.ErrNotInvited, api.NotInvited},
 	{room.ErrSeated, api.Seated},
 	{room.ErrNotSeated, api.NotSeated},
+	{room.ErrNoSecret, api.NotSeated},
 	{room.ErrForbidden, api.Forbidden},
 	{room.ErrKickHost, api.Forbidden},
 	{room.ErrNotOwn, api.Forbidden},

@@ -89,7 +89,9 @@ func (s *server) renew(ctx context.Context, in *inRoomBody[api.TokenRequest]) (*
 		refusal = refusalOf(in.Room, room.ErrNotInvited)
 	case who != room.Nobody:
 		made.User = r.Details.User(who)
-		made.Maker, refusal = holder(ctx).speakFor(who, &r)
+		if made.Maker, refusal = holder(ctx).speakFor(who, &r); refusal == nil {
+			refusal = s.noteOperatorsToken(ctx, &r, who)
+		}
 	}
 	return respond(api.Token{Token: s.signAt(made, s.clock.Now())}, refusal)
 }

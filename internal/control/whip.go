@@ -65,7 +65,7 @@ func (u *update) trackSession(c room.Change, r *Request, a ledger.Answer) {
 	if seat < 0 {
 		return
 	}
-	s, maker := &u.Tally.Sessions[seat], r.Maker
+	s, maker := &u.Tally.Sessions[seat], r.SeenBy
 	if a.Code != "" && maker != s.Maker {
 		maker = room.Nobody
 	}

@@ -42,10 +42,6 @@ const (
 	Quarantine = 9
 	// InterimRecords is for a relay's records of the packets that await their verdicts, which an older relay would forward.
 	InterimRecords = 10
-	// Claims is for invitations that name the host who made them, and for asking relays which client has connected.
-	Claims = 9
-	// MessageAnswers is for answers to timed messages that are kept apart, where an older node would not look for them.
-	MessageAnswers = 9
 	// ZoneQuorums is for a store's note that it has audited its packs under the cell's zones. An older node may still
 	// acknowledge a pack or a change that is in one zone, and would take a superblock with that note for a damaged one.
 	ZoneQuorums = 10

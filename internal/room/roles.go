@@ -19,8 +19,11 @@ const MaxModerators = 16
 
 // Why a change is refused to a role.
 var (
-	ErrProtected  = errors.New("a moderator may not do that to the host, or to a moderator")
-	ErrIsHost     = errors.New("that speaker is the host")
+	ErrProtected = errors.New("a moderator may not do that to the host, or to a moderator")
+	ErrIsHost    = errors.New("that speaker is the host")
+	ErrNoSecret  = errors.New("that guest has only a link of which a host may have a copy, and no browser or app of theirs is connected " +
+		"to tell them from the copy; have them take a seat, with a client's name in its join and offers, and ask again. " +
+		"Or have the operator give them a token of their own first")
 	ErrModerators = fmt.Errorf("the room has %d moderators, which is the most; demote one", MaxModerators)
 )
 
@@ -103,7 +106,7 @@ func (s *Seats) handOver(to Speaker, u User) error {
 	}
 	s.demote(to)
 	s.Invited = slices.Concat(without(s.Invited, slices.Index(s.Invited, to)), []Speaker{s.HostNow()})
-	s.Host, s.HostUser = to, u
+	s.Host, s.HostUser, s.Identities.GuestsAtHandOver = to, u, s.Guests
 
 	// The host's mute of the new host becomes their own. They can then lift it, and do not go on air unawares.
 	inherit := func(m Mutes) Mutes { return Mutes{Self: m.Self || m.Host, Operator: m.Operator} }

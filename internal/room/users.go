@@ -97,8 +97,12 @@ type Identities struct {
 	HostName string `json:"host_name,omitempty"`
 	// HostLacksSeat says that the host got the role with no seat, from one who kept theirs, and that no seat has been freed since.
 	HostLacksSeat bool `json:"host_lacks_seat,omitempty"`
-	// Unclaimed are the speakers whose only known token is one that a host has seen. See claims.go.
+	// Unclaimed are the speakers who have been given only tokens that a host has seen. See claims.go.
 	Unclaimed []Speaker `json:"unclaimed,omitempty"`
+	// Secrets are those that the last hand-over, and the promotions since, have bound.
+	Secrets Secrets `json:"secrets,omitempty"`
+	// GuestsAtHandOver is [Seats.Guests] at the last hand-over. No former host has made a token for a later guest.
+	GuestsAtHandOver uint32 `json:"guests_at_hand_over,omitempty"`
 }
 
 // A Binding says which user a speaker is. It is kept for as long as the room knows the speaker, or its history names them.
@@ -157,7 +161,7 @@ func (s *Seats) bind(who Speaker, u User) error {
 // updateBindings notes whom e has seated or removed, and forgets those whom the history no longer names.
 func (s *Seats) updateBindings(e *Event) {
 	if e.Removes(e.Speaker) {
-		s.Claim(e.Speaker) // Only those who could still join are listed, which bounds the record.
+		s.forgetTokensOf(e.Speaker)
 	}
 	bindings := &s.Identities.Bindings
 	if i := s.binding(e.Speaker); i >= 0 && (e.Op == Join || e.Removes(e.Speaker)) {

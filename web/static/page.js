@@ -138,7 +138,7 @@ function whyShutOut({ code, message }) {
   if (code !== "unauthorized" && code !== "banned") return undefined;
   if (/banned/.test(message)) return "you have been banned from this show";
   if (/former host/.test(message)) {
-    return "this link is from a former host, so it gives its role only in the browser that has taken its seat";
+    return "this link is from a former host, so it gives its role only in the browser that had its seat when the roles changed";
   }
   return `this link ${/expired/.test(message) ? "has expired" : "is not complete, or is for another service"}. Ask for a new one`;
 }

@@ -77,6 +77,9 @@ const readRoom = () => session.control.show().then(
   (error) => SHUT_OUT[error.code] ?? Promise.reject(error),
 );
 
+/** Returns the refusal that a former host's link gets outside the browser that has its role. In that browser, this claims the role. */
+const whyRoleIsDenied = () => session.control.bans().then(() => undefined, (error) => error.code === "unauthorized" && error);
+
 /** Tells the person what they are about to join, and returns that room, unless they cannot. */
 async function lookAtRoom() {
   const { control } = session;
@@ -89,6 +92,8 @@ async function lookAtRoom() {
   kept.wholeTracks = { [detail.id]: Boolean(detail.whole_tracks) };
   [session.room, session.private] = [new Room(), Boolean(detail.private)];
   session.room.hear({ seats: detail.state });
+  const denial = ownRole() !== "guest" && (await whyRoleIsDenied());
+  if (denial) return farewell("refused", undefined, denial);
   ui.manage.hidden = ownRole() === "guest";
   ui.welcome.textContent = "Ready to join?";
   ui.resume.hidden = true;

@@ -43,6 +43,8 @@ func (l *listener) Told(signal api.Signal, _ time.Time) {
 	case e == nil || e.Version <= s.joined:
 	case takesOffAir(e.Op) && e.Speaker == who && len(l.offAir) == 0:
 		l.offAir <- struct{}{}
+	case e.Op == room.HandOver && s.outlastsMaker(e.Speaker):
+		s.unseat(errFormerHosts)
 	case e.Op == room.End:
 		s.unseat(room.ErrEnded)
 	case e.Op == room.Kick && e.Speaker == who:
@@ -61,10 +63,14 @@ func takesOffAir(op room.Op) bool {
 	return op == room.Mute || op == room.Backstage || op == room.VideoOff || op == room.MuteVideo
 }
 
-// checkSeat ends a session whose seat was freed while signaling was down.
+// checkSeat ends a session whose seat was freed, or whose key's maker has handed over, while signaling was down.
 func (l *listener) checkSeat(seats *room.Seats) {
-	if s := l.session; seats.Version >= s.joined && seats.Find(s.key.Speaker) < 0 {
+	switch s := l.session; {
+	case seats.Version < s.joined:
+	case seats.Find(s.key.Speaker) < 0:
 		s.unseat(errUnseated)
+	case s.outlastsMaker(seats.HostNow()):
+		s.unseat(errFormerHosts)
 	}
 }
 

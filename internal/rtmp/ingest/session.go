@@ -83,14 +83,18 @@ func (s *session) run() {
 		s.server.complain(s, setting)
 	}
 	s.hangUp(err)
-	if errors.Is(err, rtmp.ErrUnpublished) { // One whose connection broke keeps its seat, as any speaker does for a while.
+	unpublished := errors.Is(err, rtmp.ErrUnpublished)
+	if unpublished {
+		s.conn.Close()
+	} else {
+		s.conn.Refuse(err.Error())
+	}
+	// One whose connection broke keeps its seat, as any speaker does for a while.
+	if unpublished || errors.Is(err, errFormerHosts) && s.token != "" {
 		ctx, cancel := context.WithTimeout(context.Background(), rtmp.Timeout)
 		defer cancel()
-		s.conn.Close()
 		_ = s.change(ctx, room.Leave, "") // It is refused if a later client has the seat. If it fails, the seat times out.
-		return
 	}
-	s.conn.Refuse(err.Error())
 }
 
 func (s *session) change(ctx context.Context, op room.Op, name string) error {
@@ -104,6 +108,7 @@ func (s *session) authorize(ctx context.Context) error {
 	if s.key.Maker != room.Nobody {
 		maker = token.Speaker(s.key.Room, s.key.Maker)
 	}
+	maker.Edge = true
 	s.api = api.NewClient(s.server.Control, keys.Sign(maker, s.server.Now().Add(time.Minute).UTC()), s.server.HTTP)
 	made, err := s.api.Token(ctx, s.key.Room, s.key.Speaker)
 	if api.CodeOf(err) == api.Forbidden {
@@ -112,7 +117,7 @@ func (s *session) authorize(ctx context.Context) error {
 		return err
 	}
 	own := token.HolderOf(made.Token)
-	own.Maker = room.Nobody // A hand-over interrupts no stream that has begun.
+	own.Maker = room.Nobody // The listener ends the stream at a hand-over, and the seat must then still be freed.
 	s.token = keys.Sign(own, token.Expiry(made.Token))
 	s.api = s.api.As(s.token)
 	return nil
@@ -131,8 +136,15 @@ func (s *session) join(ctx context.Context) (left room.Devices, _ error) {
 	if i := r.State.Find(s.key.Speaker); i >= 0 {
 		left = r.State.Seat[i].Devices
 	}
-	s.joined = r.State.Version
+	if s.joined = r.State.Version; err == nil && s.outlastsMaker(r.State.HostNow()) {
+		err = errFormerHosts
+	}
 	return left, err
+}
+
+// outlastsMaker reports whether a host has made the stream key for another speaker, and the room now has another host.
+func (s *session) outlastsMaker(host room.Speaker) bool {
+	return s.key.Maker != room.Nobody && s.key.Maker != host
 }
 
 // refusal returns what an encoder is told of the API's error.

@@ -37,14 +37,19 @@ type Holder struct {
 	Speaker room.Speaker `json:"speaker"`
 	// User is who the holder is to the application, if that has said. The token that a room's whole audience shares has none.
 	User room.User `json:"user,omitzero"`
-	// Maker is the host who renewed this token for another speaker, if one did. It is good only while they are the host.
+	// Maker is the host who renewed this token for another speaker, if one did. It expires with their role,
+	// unless the speaker has nothing but a host's invitation, and then it counts as that.
 	Maker room.Speaker `json:"maker,omitempty"`
 	// Inviter is the host who got this token for a new guest, if one did. It gives a role only while they are the host.
 	Inviter room.Speaker `json:"inviter,omitempty"`
+	// FormerHost is the Maker of the token that a plain guest has exchanged for this one. It counts as that host's invitation.
+	FormerHost room.Speaker `json:"former_host,omitempty"`
+	// Edge says that an edge has signed this token for itself, to seat an encoder. The tokens that it gets reach no speaker.
+	Edge bool `json:"edge,omitempty"`
 }
 
 // SeenBy returns the host who got the token for another speaker, and so may have kept a copy, or else Nobody.
-func (h Holder) SeenBy() room.Speaker { return cmp.Or(h.Maker, h.Inviter) }
+func (h Holder) SeenBy() room.Speaker { return cmp.Or(h.Maker, h.Inviter, h.FormerHost) }
 
 // Speaker returns the holder of a token for one room. Nobody is its audience.
 func Speaker(id room.ID, who room.Speaker) Holder {

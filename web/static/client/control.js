@@ -4,6 +4,8 @@ import { Client } from "./client.js";
 import { backOff, isFinal, Refusal } from "./errors.js";
 import { randomText, readToken } from "./tokens.js";
 
+const CLIENTS_KEPT = 8;
+
 /** @import { Ban, ChangeOp, Invitation, InvitedGuest, Layout, Post, Restream, RoomDetail } from "./api.js" */
 /** @import { SeatEvent, Signal, StreamKey, Track, User, ViewerToken } from "./api.js" */
 /** @import { ClientOptions } from "./client.js" */
@@ -20,8 +22,15 @@ export class Control extends Client {
    */
   onrenew;
 
-  /** The name under which we have last joined. */
-  #client = "";
+  /**
+   * The secret names under which we have joined, newest first. A hand-over gives its role to the one that has the seat at that moment.
+   * So a page that may be reloaded keeps them, as `onjoin` gives them, and sets them here again.
+   * @type {string[]}
+   */
+  clients = [];
+  /** Called with `clients` before each join under a new name. @type {((clients: string[]) => void) | undefined} */
+  onjoin;
+
   /** @type {Promise<void> | undefined} A claim that is under way. */
   #claiming;
 
@@ -68,15 +77,22 @@ export class Control extends Client {
     return this.token !== used;
   }
 
-  /** Asks for a token in place of one that a host has made, and so may have kept. Only the client that has the seat gets one. */
+  /** Asks for a token in place of one that a host has made, and so may have kept. Only the client that had the seat gets one. */
   async #claim() {
     await this.#claiming?.catch(() => {}); // It may have been answered before the change of roles.
-    const { maker, inviter } = readToken(this.token);
-    if (!this.#client || !(maker || inviter)) return;
-    this.#claiming ??= super.request("POST", `${this.#path}/claims`, { client: this.#client })
-      .then(({ token }) => token && this.#renew(token), (error) => isFinal(error) ? undefined : Promise.reject(error))
-      .finally(() => (this.#claiming = undefined));
-    await this.#claiming;
+    const { maker, inviter, former_host } = readToken(this.token);
+    if (maker || inviter || former_host) await (this.#claiming ??= this.#claimAsAnyClient().finally(() => (this.#claiming = undefined)));
+  }
+
+  async #claimAsAnyClient() {
+    for (const client of this.clients) {
+      try {
+        const { token } = await super.request("POST", `${this.#path}/claims`, { client });
+        return void (token && this.#renew(token));
+      } catch (error) {
+        if (!isFinal(error)) throw error;
+      }
+    }
   }
 
   /** Claims a token after a change of roles, before any request needs it. @param {AbortSignal} stop */
@@ -189,7 +205,10 @@ export class Control extends Client {
    * @returns {Promise<SeatEvent>}
    */
   change(op, speaker = this.speaker, name, client, stopped) {
-    if (op === "join" && client) this.#client = client;
+    if (op === "join" && client && !this.clients.includes(client)) {
+      this.clients = [client, ...this.clients].slice(0, CLIENTS_KEPT);
+      this.onjoin?.(this.clients);
+    }
     const answer = this.#submit({ op, speaker, name, client, stopped });
     if (speaker === this.speaker && (op === "mute" || op === "unmute")) {
       this.dispatchEvent(new CustomEvent("ownmute", { detail: { muted: op === "mute", answer } }));

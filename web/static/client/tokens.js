@@ -10,6 +10,7 @@ import { Failure, Refusal } from "./errors.js";
  * @property {import("./api.js").User} [user]
  * @property {number} [maker] The host who renewed it for another speaker.
  * @property {number} [inviter] The host who got it for a new guest.
+ * @property {number} [former_host] The host who renewed the token that it has replaced.
  * @property {Date} expires
  */
 

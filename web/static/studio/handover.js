@@ -17,7 +17,7 @@ export async function handOverQuestion(name, { disconnected }) {
     `Make ${name} the host? You become a guest, and cannot take that back.`,
     disconnected && "They are not connected, so nobody may be left in charge.",
     restreams.length && `Your restreams stop at once: ${listed.format(restreams.map((to) => to.name || to.server))}.`,
-    "Stream keys that you made stop working, though an encoder that is connected goes on.",
+    "Stream keys that you made for others stop working, and so do their encoders.",
     unseated.length && "Moderators whom you invited, and who have no seat, become guests.",
   ].filter(Boolean).join(" ");
 }

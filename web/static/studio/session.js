@@ -36,6 +36,22 @@ function noteReplacement(token, newest) {
   replaced.links = [[signature, newest], ...(replaced.links ?? []).filter(([other]) => other !== signature)].slice(0, LINKS_KEPT);
 }
 
+const CLIENTS_KEPT = 32;
+
+/**
+ * Has a Control go on with the secrets of this browser's earlier clients in its seat. A hand-over may have
+ * given its role to one of them while the page was reloading. Other tabs add theirs, so the list is read each time.
+ * @param {Control} control
+ */
+function keepClients(control) {
+  const seat = `${control.room} ${control.speaker}`;
+  control.clients = (remembered("clients", true).joins ?? []).filter(([other]) => other === seat).map(([, client]) => client);
+  control.onjoin = ([client]) => {
+    const stored = remembered("clients", true);
+    stored.joins = [[seat, client], ...(stored.joins ?? [])].slice(0, CLIENTS_KEPT);
+  };
+}
+
 /** Acts with a token from now on, or with one that has replaced it. That goes into the page's link, where a reload finds it. */
 export function useToken(given) {
   const keep = (newest) => {
@@ -45,6 +61,7 @@ export function useToken(given) {
   const onrenew = (newest) => (noteReplacement(link.get("token"), newest), keep(newest));
   const token = replacementOf(given) ?? given;
   session.control = Object.assign(new Control(cell, token), { onrenew });
+  keepClients(session.control);
   keep(token);
 }
 
