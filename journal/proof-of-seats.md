@@ -1,36 +1,15 @@
-# A relay drops off-air media only on proof that its seats are current
+At first the read had to follow only the packet's upper bound. But the sender's timestamps lower that bound. A jump of 8 s after a short stall dated speech from after an unheard unmute into the mute, and 2 s of it were dropped. The read must now follow the arrival. A relay that is cut off therefore quarantines a muted backlog that it used to drop, and the mixer or the store drops it by the air log.
 
-**The rule in force.** A relay drops a packet as off air only after a read of the ledger, begun 300 ms or more after the packet's capture, has found no later seats than the relay has by now. Without that proof the packet waits, for at most 30 s and 5 MiB a connection, and then goes to the quarantine. A room's end is proof too, since no change follows it.
+## A slow write
 
-## The problem
+The ledger dates an unmute when control decides it, and cannot date the write. The relay believed that date. With a write of 6 s, in virtual time, it released the last 2 s or more of speech from while its own reads had shown the mute. A change now counts from no earlier than the last read that lacked it.
 
-The relay took silence for proof. If it had heard of no change for 3 s, and could still read a control node's clock, it dropped what was 3 s old. But a watch that is late looks like one that has nothing to tell. In virtual time, news that was 4 s late lost 0.9 s of speech, and news that was 10 s late lost 6.9 s. A connection that was replaced, or a relay that stopped, dropped its last 3 s even if the news was only a second late.
+What is left is the time since that read: up to 1.25 s, or the whole cut for a relay that is cut off. That speech is from after the unmute was asked for, and after every mute that had been acknowledged.
 
-| weighed | why not |
-|---|---|
-| Keep every off-air packet for 30 s | It takes ten times the memory, and only moves the loss to 30 s. |
-| A control node tells its revision with its clock | Its own mirror may be late. |
-| A write each second that every watch waits for | An idle cell would sync its disks for ever, and a share is not sent writes that do not concern it. |
-| etcd's notices of progress | They can be ahead of events that are still to come, and shares have none. |
-| Compare the revisions in a transaction, which spares the values | The fence nests a transaction that has compares, and etcd sends a nested one through its log. |
-| **Read the seats of the rooms that hold off-air packets** | Chosen. It works with any etcd and with control nodes of the last release. |
+## Not built: a mark of progress on the share's stream
 
-## What it costs
+It would prove all of a relay's rooms at once, with no read for each. But an etcd that is not ours serves no shares, and neither would a control node of 0.8.0 send the mark, so the reads would have had to stay beside it. They already spare every room in which no packet waits.
 
-A loop makes one read a second, of the rooms in which packets wait, as they do for a speaker who sends through a mute, and for 3 s after a stall or a move. It puts up to 100 rooms in one read. It asks about no other room, and does nothing more for a packet on air.
-A room that the relay has lost is asked about every 250 ms, because the relay lets it go only once its last packets have their proof.
+## Whether the room may be lost
 
-## What it replaced
-
-- The guess that a relay is cut off, with its cases for a paused loop, a room that the mirror has dropped and a room that is let go. All of those now simply lack the proof.
-- The 30 s for which an encoder's muted packets waited.
-- The copy of the speaker's timeline that a closing connection kept. It now shares the timeline, and knows when it lost its seat. So late news reaches it too.
-- The shortcut by which a speaker who had long been off air had no closing connection.
-
-## What we got wrong
-
-At first only a read that found the very revision which the relay held counted. An independent check showed that a mirror which lags by 0.6 s, in a room that changes every 0.5 s, then never has proof: all 50 s of a muted speaker's speech were quarantined. A room now keeps its oldest unreached reading until its mirror gets there.
-
-## What is left
-
-The ledger dates an unmute when control decides it, and not when it is written. If the write takes over 3 s, speech from its first moments can be dropped although the date later puts it on air. The unmute was not in force then, and nobody had been told of it.
+A relay that may have lost a room keeps copies of late packets, since no cutoff may name it. It took a reading of any control node's clock for contact, which a node in a minority also gives. It now asks whether a leader of the ledger is in reach. That doubt only ever makes it keep more.
