@@ -58,18 +58,22 @@ func (p proof) covers(run *addendum.Run) bool {
 	return p.revocation.Follows(run.Arrived, run.Source, run.Arrived)
 }
 
-// verdict judges a packet by some proofs of its stream's interval, and by the room's own log.
-func (d *draft) verdict(p *latePacket, proofs []proof) room.Verdict {
+// verdict judges a packet by some proofs of its stream's interval, and by the room's own log. It also returns the stream to save it under.
+func (d *draft) verdict(p *latePacket, proofs []proof) (room.Verdict, trunk.Stream) {
 	e := p.evidence
 	if slices.ContainsFunc(proofs, func(by proof) bool { return by.Keeps(by.revocation, e) }) {
-		return room.OnAir
+		return room.OnAir, p.run.Stream
 	}
 	var gaps []room.Interval
 	if lacksInterval := len(proofs) == 0 && !e.Quarantined; lacksInterval || !d.AirLog.Whole {
 		gaps = append(gaps, room.AllTime)
 	}
 	// It may be on air in a later interval than its stream's, of which its relay had not heard.
-	return d.AirLog.Judge(p.run.Stream.MissedReturn(&d.AirLog, e.Speaker, e.Earliest), e, gaps...)
+	later := p.run.Stream.LaterInterval(&p.Packet, &d.AirLog, e.Speaker, e.Earliest)
+	if verdict := d.AirLog.Judge(later, e, gaps...); verdict != room.OnAir {
+		return verdict, p.run.Stream
+	}
+	return room.OnAir, p.run.Stream.Promoted(later)
 }
 
 // proofsIn returns what each of some logs has of the interval of a speaker's stream.
@@ -152,12 +156,12 @@ func (d *draft) judge(runs, later []addendum.Run) (undecided []undecidedRun) {
 	}
 	var tracks track.Builder
 	for _, p := range placeRuns(runs, later) {
-		verdict, saved := room.OffAir, p.Packet
+		verdict, stream, saved := room.OffAir, p.run.Stream, p.Packet
 		if saved.Bounds = p.placed; d.Room != "" { // Otherwise the recording has been deleted.
-			verdict = d.verdict(p, proofs[p.run])
+			verdict, stream = d.verdict(p, proofs[p.run])
 		}
 		if verdict == room.OnAir {
-			tracks.Add(p.run.Speaker, p.run.Stream, &saved)
+			tracks.Add(p.run.Speaker, stream, &saved)
 			d.kept += len(p.Payload)
 			continue
 		}

@@ -94,7 +94,8 @@ func (a *air) intervalOf(f *flow, p *packet, slack trunk.Slack, sent clock.Time,
 	if own.has(p, sent) {
 		return own
 	}
-	if later := f.Stream.MissedReturn(&a.AirLog, f.sender.id, slack.Earliest(p.read())); later != nil {
+	whole := p.read()
+	if later := f.Stream.LaterInterval(whole, &a.AirLog, f.sender.id, slack.Earliest(whole)); later != nil {
 		return &interval{Revocation: *later}
 	}
 	return own

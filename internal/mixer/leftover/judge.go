@@ -51,6 +51,9 @@ func (s *settlement) lacksPauses(e *room.Evidence) bool {
 		return false
 	}
 	known := s.air.missed.Until(e.Speaker)
+	if e.Quarantined && known != 0 && e.Earliest != 0 {
+		return e.Earliest < known.Add(room.MaxClockError)
+	}
 	return e.Capture < known || e.Unbounded && e.Capture.Add(-room.UnboundedAge) < known
 }
 

@@ -62,7 +62,7 @@ func (s *settlement) settle(f *flow) {
 		case verdict == room.OffAir || s.inOtherLayer(f, i):
 		case verdict == room.OnAir:
 			for j := s.contextFrom(f, i, chained, interval); j <= i; j++ {
-				if !s.save(f, j) {
+				if !s.save(f, j, interval) {
 					return
 				}
 			}
@@ -70,8 +70,8 @@ func (s *settlement) settle(f *flow) {
 		case !s.quarantine(f, i):
 			return
 		}
-		if verdict != room.OnAir && !f.Stream.Quarantined() {
-			p.unproven = f.At(i).Unbounded || p.slack == 0 && s.onAirWith(trunk.SlackOf(0), f, i, interval)
+		if verdict != room.OnAir {
+			p.unproven = f.At(i).Unbounded && !f.Stream.Quarantined() || p.slack == 0 && s.onAirWith(trunk.SlackOf(0), f, i, interval)
 		}
 		p.settledIn = part
 	}
@@ -107,7 +107,7 @@ func (s *settlement) contextFrom(f *flow, i, chained int, interval *interval) in
 }
 
 // save reports false if the part is full.
-func (s *settlement) save(f *flow, i int) bool {
+func (s *settlement) save(f *flow, i int, own *interval) bool {
 	p := &f.packets[i]
 	if p.savedIn != open || s.Whole && p.settledIn == inherited && f.Layer == trunk.OnlyLayer {
 		return true
@@ -116,7 +116,12 @@ func (s *settlement) save(f *flow, i int) bool {
 		return false
 	}
 	p.savedIn = numberOf(s.Part)
-	s.out.Add(f.sender.id, f.Stream, new(f.placed(i)))
+	if f.Stream.Quarantined() {
+		in, _ := s.evidence(p.slack, f, i, own)
+		s.out.Add(f.sender.id, f.Stream.Promoted(&in.Revocation), new(f.placed(i)))
+	} else {
+		s.out.Add(f.sender.id, f.Stream, new(f.placed(i)))
+	}
 	return true
 }
 

@@ -47,7 +47,8 @@ func NewStream(since, serial uint64) Stream {
 func QuarantineStream(serial uint64) Stream { return NewStream(0, serial) }
 
 // Quarantined reports whether a relay could show the stream's packets neither to be on air nor to be off air.
-// They are all Stragglers, and go only to the packet log, the mixer and the stores, for the room's quarantine.
+// They are all Stragglers, and go only to the packet log, the mixer and the stores. Those save them in the room's
+// quarantine, unless they can promote them: see [Packet.AllowPromotion].
 func (s Stream) Quarantined() bool { return s>>serialBits == 0 }
 
 // The top bits of a serial tell a speaker's clients apart, and countBits are the rest.
@@ -95,7 +96,8 @@ type Packet struct {
 	Colour    media.ColourTag // of video, as RTP has told it
 	Seq       int64           // the sequence number, widened so that it never wraps
 	Time      int64           // the RTP timestamp, widened likewise, in the codec's own ticks
-	// Unmutes is, for video, its seat's [room.Staging.VideoUnmutes] as the relay knew it. See also [Packet.DateBackstage].
+	// Unmutes is, for video, its seat's [room.Staging.VideoUnmutes] as the relay knew it. See also [Packet.DateBackstage] and
+	// [Packet.AllowPromotion].
 	Unmutes uint16
 	Slack   Slack // not in its record, but in its Run
 	capture.Bounds
