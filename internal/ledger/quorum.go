@@ -69,12 +69,12 @@ func byZone(nodes []Node) (zones [][]Node) {
 	return zones
 }
 
-// AcrossZones returns up to limit of the nodes. It takes one from each zone in turn.
-func AcrossZones(nodes []Node, limit int) (taken []Node) {
+// AcrossZones returns the nodes in an order that takes one from each zone in turn.
+func AcrossZones(nodes []Node) (taken []Node) {
 	zones := byZone(nodes)
-	for turn := 0; len(taken) < min(limit, len(nodes)); turn++ {
+	for turn := 0; len(taken) < len(nodes); turn++ {
 		for _, zone := range zones {
-			if turn < len(zone) && len(taken) < limit {
+			if turn < len(zone) {
 				taken = append(taken, zone[turn])
 			}
 		}

@@ -22,8 +22,8 @@ const (
 	StoreTimeout = 3 * time.Second
 	// witnessPause is the time before witnesses that have failed, or stores that are slow, are asked again.
 	witnessPause = 100 * time.Millisecond
-	// maxWitnesses is how many stores are asked, since each syncs its superblock.
-	maxWitnesses = 4
+	// firstWitnesses is how many stores are asked at first, since each syncs its superblock.
+	firstWitnesses = 4
 )
 
 // AwaitWitnesses returns once a quorum of the stores, or S3, have a superblock that is later than all that the ledger
@@ -92,8 +92,8 @@ func (n *Node) showMark(ctx context.Context) bool {
 		witnesses = n.Mirror.Nodes(ledger.Store)
 		quorum = ledger.QuorumOf(witnesses)
 	}
-	asked := ledger.AcrossZones(reachable(witnesses), maxWitnesses)
-	return quorum.MetBy(asked) && n.renewAt(ctx, asked, n.Ledger.Superblock(), quorum, StoreTimeout)
+	inTurn := ledger.AcrossZones(reachable(witnesses))
+	return quorum.MetBy(inTurn) && n.renewAt(ctx, inTurn, firstWitnesses, n.Ledger.Superblock(), quorum, StoreTimeout)
 }
 
 // reachable returns the nodes that are not down.
@@ -102,25 +102,41 @@ func reachable(nodes []ledger.Node) []ledger.Node {
 }
 
 // renewAt asks some nodes to witness the high-water mark in a superblock, or with none to renew their own, and reports
-// whether a quorum of them have done so in time.
+// whether a quorum of them have done so in time. It asks the first atOnce of them. A node whose disk fails or hangs is not down,
+// so it asks the next node for each that fails, and atOnce more after each witnessPause.
 // A node answers only to its own name, if one is given, so one at the old address of another does not count twice.
-func (n *Node) renewAt(ctx context.Context, peers []ledger.Node, of ledger.Superblock, quorum ledger.Quorum, timeout time.Duration) bool {
-	answers := make(chan *ledger.Node, len(peers)) // nil for a peer that has failed
-	for i, peer := range peers {
-		go func() { // It outlives the call, since a request that is abandoned costs its connection.
-			ctx, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			if _, err := fetch.Get(ctx, n.Mesh.HTTP, "https://"+peer.Addr+renewRoute+"?"+witnessQuery(peer.Name, of)); err != nil {
-				answers <- nil
-			} else {
-				answers <- &peers[i]
-			}
-		}()
+func (n *Node) renewAt(
+	ctx context.Context, peers []ledger.Node, atOnce int, of ledger.Superblock, quorum ledger.Quorum, timeout time.Duration,
+) bool {
+	answers, asked := make(chan *ledger.Node, len(peers)), 0 // An answer is nil if the peer has failed.
+	askMore := func(more int) {
+		for until := min(asked+more, len(peers)); asked < until; asked++ {
+			peer := &peers[asked]
+			go func() { // It outlives the call, since a request that is abandoned costs its connection.
+				ctx, cancel := context.WithTimeout(ctx, timeout)
+				defer cancel()
+				if _, err := fetch.Get(ctx, n.Mesh.HTTP, "https://"+peer.Addr+renewRoute+"?"+witnessQuery(peer.Name, of)); err != nil {
+					answers <- nil
+				} else {
+					answers <- peer
+				}
+			}()
+		}
 	}
+	slow := time.NewTicker(witnessPause)
+	defer slow.Stop()
+	askMore(atOnce)
 	var witnesses []ledger.Node
-	for left := len(peers); !quorum.MetBy(witnesses) && left > 0; left-- {
-		if peer := <-answers; peer != nil {
-			witnesses = append(witnesses, *peer)
+	for left := len(peers); !quorum.MetBy(witnesses) && left > 0; {
+		select {
+		case <-slow.C:
+			askMore(atOnce)
+		case peer := <-answers:
+			if left--; peer == nil {
+				askMore(1)
+			} else {
+				witnesses = append(witnesses, *peer)
+			}
 		}
 	}
 	return quorum.MetBy(witnesses)
@@ -196,7 +212,7 @@ func (n *Node) othersStayed(ctx context.Context, nodes []ledger.Node) bool {
 	for _, addr := range n.Join {
 		peers = append(peers, ledger.Node{Addr: addr})
 	}
-	return n.renewAt(ctx, peers, ledger.Superblock{}, ledger.Quorum{Stores: 1}, ledger.MaxElection)
+	return n.renewAt(ctx, peers, len(peers), ledger.Superblock{}, ledger.Quorum{Stores: 1}, ledger.MaxElection)
 }
 
 // HasStorage reports whether the cell has had a place for packs. A ledger that no store has joined

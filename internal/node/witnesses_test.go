@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -126,6 +128,60 @@ func TestAChangeIsWitnessedInTwoZones(t *testing.T) {
 			defer cancel()
 			if err := n.AwaitWitnessesOfWrites(ctx); (err == nil) != test.witnessed {
 				t.Errorf("with stores in %s, and %q silent: %v", test.zones, test.silent, err)
+			}
+		})
+	}
+}
+
+// brokenDisks is a mesh on which some stores answer at once that they could not save, and which counts the stores that are asked.
+type brokenDisks struct {
+	delays
+	failing []string
+	asked   sync.Map
+}
+
+func (b *brokenDisks) RoundTrip(r *http.Request) (*http.Response, error) {
+	if b.asked.Store(r.URL.Host, true); slices.Contains(b.failing, r.URL.Host) {
+		return &http.Response{StatusCode: http.StatusInternalServerError, Body: http.NoBody}, nil
+	}
+	return b.delays.RoundTrip(r)
+}
+
+// Such stores still send heartbeats, so they are not down.
+func TestOtherStoresWitnessInPlaceOfThoseWhoseDisksFail(t *testing.T) {
+	client := closedLedger(t)
+	for name, test := range map[string]struct {
+		peers     *brokenDisks
+		within    time.Duration
+		mostAsked int
+	}{
+		"none fails": {&brokenDisks{}, 0, firstWitnesses},
+		"two fail":   {&brokenDisks{failing: []string{"b0", "c0"}}, 0, 6},
+		"two hang":   {&brokenDisks{delays: delays{"b0": time.Hour, "c0": time.Hour}}, witnessPause, 8},
+		"six are amiss": {
+			&brokenDisks{delays: delays{"b0": time.Hour, "b1": time.Hour, "c0": time.Hour}, failing: []string{"c1", "c2", "a0"}}, witnessPause, 9,
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			kv, network := memory.New(), &mesh.Mesh{HTTP: &http.Client{Transport: test.peers}}
+			n := &Node{Mirror: ledger.NewMirror(), witnessed: newRounds(), Mesh: network, Ledger: client}
+			for _, store := range strings.Fields("a0 a1 a2 b0 b1 b2 c0 c1 c2") {
+				if _, err := ledger.Register(t.Context(), kv, ledger.Node{Name: store, Role: ledger.Store, Zone: store[:1], Addr: store}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			go n.Mirror.FollowNodes(t.Context(), kv)
+			go n.serveWitnessed(t.Context())
+			synctest.Wait()
+			ctx, cancel := context.WithTimeout(t.Context(), test.within+time.Millisecond)
+			defer cancel()
+			err, asked := n.AwaitWitnessesOfWrites(ctx), 0
+			synctest.Wait()
+			for range test.peers.asked.Range {
+				asked++
+			}
+			if err != nil || asked > test.mostAsked {
+				t.Errorf("%s: %d stores were asked, with the outcome %v", name, asked, err)
 			}
 		})
 	}
