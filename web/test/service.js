@@ -104,3 +104,9 @@ test("a download whose node falls silent ends in an error", async (t) => {
   limits.at(-1).arguments[0]();
   await assert.rejects(rest);
 });
+
+test("a download is whole where fetch cannot stream", async (t) => {
+  t.mock.method(globalThis, "fetch", async () => Object.defineProperty(new Response("the track"), "body", { value: undefined }));
+  const response = await new Service(["http://control"], operator).room("a").downloadTrack(1);
+  assert.equal(await response.text(), "the track");
+});

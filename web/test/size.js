@@ -59,3 +59,13 @@ test("a maxHeight that is no height is refused", () => {
     assert.throws(() => new Player({}, ["http://edge"], "room", { maxHeight }), /maxHeight must be a number of pixels/);
   }
 });
+
+test("the width of a poster does not pass for the element's own", () => {
+  globalThis.devicePixelRatio = 1;
+  const video = { clientWidth: 640, clientHeight: 360, poster: "thumbnail.jpg", played: [], ownerDocument: {} };
+  const size = new SizeLimit(video);
+  for (const state of [{ videoWidth: 0 }, { videoWidth: 640, played: [{}] }]) {
+    Object.assign(video, state);
+    assert.equal(renditions[size.topOf(renditions)].height, 1080);
+  }
+});

@@ -114,8 +114,9 @@ export class Client extends EventTarget {
         return step.finally(() => clearTimeout(timer));
       };
       const response = await inTime(outcome.note(this.#fetch(node, path, {}, { method, body, signal: silent.signal })));
-      const reader = response.body?.getReader();
-      return new Response(reader && new ReadableStream({
+      if (!response.body) return response; // A fetch that cannot stream, as React Native's, has the whole answer already.
+      const reader = response.body.getReader();
+      return new Response(new ReadableStream({
         pull: (stream) => inTime(reader.read()).then(({ done, value }) => (done ? stream.close() : stream.enqueue(value))),
         cancel: (reason) => reader.cancel(reason),
       }), response);

@@ -95,7 +95,7 @@ export class Player {
     this.maxHeight = maxHeight;
     const { signal } = this.#stop;
     this.#video = video;
-    this.timeline = new Timeline(video);
+    this.timeline = new Timeline(video, { signal });
     this.#access = new Access(token, signal);
     this.#edges = new Edges(edges, room, this.#access, signal);
     this.#clock = new ServiceClock(() => this.#edges.peek("clock.json"));

@@ -28,14 +28,15 @@ export class SizeLimit {
 
   /**
    * A hidden element may be drawn on a canvas or shown picture in picture. An element that is as wide as its picture may grow
-   * with the picture, unless it has been seen to keep that width.
+   * with the picture, unless it has been seen to keep that width. While a poster is shown, the width may be the poster's.
    */
   #hasOwnSize() {
     const video = this.#video;
     if (!video.clientWidth || !video.clientHeight || video.ownerDocument.pictureInPictureElement === video) return false;
     const style = getComputedStyle(video);
     const width = video.clientWidth - parseFloat(style.paddingLeft) - parseFloat(style.paddingRight);
-    if (Math.abs(width - video.videoWidth) >= 1) this.#ownWidth = width;
+    const showsPoster = video.poster && !(video.videoWidth && video.played.length);
+    if (!showsPoster && Math.abs(width - video.videoWidth) >= 1) this.#ownWidth = width;
     return width === this.#ownWidth;
   }
 
