@@ -55,7 +55,7 @@ func eval[T any](b *browser, format string, args ...any) T {
 	script := fmt.Sprintf(format, args...)
 	result, err := tryEval[T](b, script)
 	if err != nil {
-		b.t.Fatalf("%s: %v", script, err)
+		b.t.Fatalf("%v\nin %s", err, script)
 	}
 	return result
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -31,7 +32,7 @@ func keepLogsOfFailure(t *testing.T, dir string) {
 	}
 	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error { // What cannot be read is left out.
 		if name := filepath.Base(path); filepath.Ext(name) == ".log" || name == "report.json" || name == "record.json" {
-			if text, err := os.ReadFile(path); err == nil {
+			if text, err := os.ReadFile(path); err == nil && !bytes.Contains(text, []byte{0}) { // A commit log is no text.
 				name = strings.ReplaceAll(must(filepath.Rel(filepath.Dir(dir), path)), "/", "-")
 				check(os.WriteFile(filepath.Join(t.ArtifactDir(), name), text, 0o644))
 			}

@@ -7,7 +7,7 @@ import (
 )
 
 var (
-	logged = regexp.MustCompile(`^\w+\.go:\d+: `)
+	logged = regexp.MustCompile(`^\w+\.go:\d+:( |$)`)
 	crash  = regexp.MustCompile(`^(panic|fatal error): `)
 	// aside begins what is not the test's own word: a node's log, or a line of the testing package.
 	aside = regexp.MustCompile(`^\w+\.go:\d+: \S+\.log ends:$|^(--- |=== |FAIL$|PASS$)`)

@@ -8,6 +8,8 @@ func TestAFailuresMessagesComeWithoutTheNodesLogs(t *testing.T) {
         === RUN   TestKick
             kick_test.go:20: the guest is heard
                 in 3 parts
+            kick_test.go:21:
+                on a line of its own
             cell_test.go:148: store-0.log ends:
                 level=INFO msg=up
         --- FAIL: TestKick (4.31s)
@@ -23,6 +25,8 @@ FAIL
 	const want = `    machines_test.go:34: exit status 2:
     kick_test.go:20: the guest is heard
     in 3 parts
+    kick_test.go:21:
+    on a line of its own
     panic: the cell is at capacity
     /e2e/kick_test.go:22 +0x1
 `
