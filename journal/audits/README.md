@@ -78,3 +78,4 @@ each passed once, and failed at seed 5101 with a lag of over 300 ms (`aligned`, 
 [The changed checkers and the ledger's trimmed log](changed-checkers-and-the-trimmed-log.md) were read for strictness and for losses. No older test is weaker, and two open defects were missing from the known issues.
 [The commit log on real nodes](the-log-under-faults.md) went through overlapping faults of mixers, stores and control, under many kicks. Nothing announced was lost, and no kicked speaker was heard.
 [The upgrade to commit logs](the-upgrade-to-logs.md) passed on quiet cores. A reading found one fault of a relay that goes back, which is fixed, and a run on one core left a short loss untraced.
+[Two tests that failed by chance](tests-that-failed-by-chance.md) were compared with their older forms. One had lost a bound, which is back.
