@@ -74,6 +74,11 @@ func talkWithNativeSpeaker(t *testing.T, join func(c *cell, token string) (repor
 	native, guest := must(c.operator.Invite(t.Context(), id)), must(c.operator.Invite(t.Context(), id))
 	report := join(c, native.Token) // It plays a later guest only once it has checked that its relay knows of them.
 	b := c.join(guest.Token)
+	defer func() {
+		if t.Failed() {
+			t.Logf("the native speaker's last report: %+v", report())
+		}
+	}()
 
 	// The counters are those of one connection, so they start again whenever a speaker moves.
 	bothHearAndSee := func(dead string) {
