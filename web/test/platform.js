@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Connection } from "../static/client/connection.js";
 import { Control, Refusal, Speaker } from "../static/client/kiteline.js";
 import { Platform } from "../static/client/platform.js";
 
@@ -121,6 +122,23 @@ test("a native stack plays only the seated, unmuted speakers of the relay in use
   happen("mute", 1, { mutes: { host: true } });
   await until(() => sent()[1] === silence);
   assert.deepEqual([microphone.enabled, silence.enabled, sent()[0]], [true, false, null]);
+});
+
+// Under load, node-webrtc fires all the events of a connection before the caller of setRemoteDescription goes on.
+test("a connection that is up before its answer is confirmed is kept", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const peer = Object.assign(new Peer(), { setRemoteDescription: async () => void (peer.connectionState = "connected") });
+  const connection = new Connection({ node: "a" }, undefined, Object.assign(new Platform({ ...stack, silence: liveTrack("audio") }), {
+    newPeer: () => peer,
+  }));
+  t.after(() => connection.close());
+  connection.keep(async () => ({ sdp: "a" }), {}, () => {});
+  for (const ms of [0, 0, 60_000, 0]) {
+    connection.offerWithin(0);
+    t.mock.timers.tick(ms);
+    await new Promise(setImmediate);
+  }
+  assert.deepEqual([connection.ready, connection.failure], [true, undefined]);
 });
 
 const changesOfHands = {
