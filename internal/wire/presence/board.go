@@ -41,17 +41,22 @@ func (b *Board) Post(out Outcome) {
 	}
 }
 
-// Amend adds what the API nodes have seen to a member's own conditions. The function running says whether a node still has any streams.
+// Amend adds what the API nodes have seen to a member's own conditions. A node that is not running may be cut off together with
+// its clients, so its streams count as open until some client is seen at another node.
 func (b *Board) Amend(c Conditions, running func(node string) bool) Conditions {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	c.Requested, b.requested = c.Requested || b.requested, false
 	for node, signaling := range b.signaling {
-		if !running(node) {
+		c.Signaling = c.Signaling || signaling && running(node)
+	}
+	reached := c.Requested || c.Signaling
+	for node, signaling := range b.signaling {
+		if !running(node) && (reached || !signaling) {
 			delete(b.signaling, node)
-			continue
+		} else if signaling {
+			c.Signaling = true
 		}
-		c.Signaling = c.Signaling || signaling
 	}
 	return c
 }
