@@ -6,13 +6,13 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 | role | open | limits | closed |
 |---|---|---|---|
-| [Relay](#relay) | 7 | 6 | 109 |
+| [Relay](#relay) | 6 | 6 | 120 |
 | [Mixer](#mixer) | 1 | 1 | 67 |
-| [Control](#control) | 7 | 1 | 140 |
-| [Ledger](#ledger) | 4 | 1 | 36 |
+| [Control](#control) | 7 | 1 | 146 |
+| [Ledger](#ledger) | 4 | 1 | 37 |
 | [Store](#store) | 0 | 2 | 74 |
 | [Edge](#edge) | 1 | 1 | 41 |
-| [Clients](#clients) | 2 | 0 | 42 |
+| [Clients](#clients) | 2 | 0 | 50 |
 | [Operation](#operation) | 0 | 0 | 20 |
 | [Tests](#tests) | 4 | 0 | 19 |
 
@@ -23,7 +23,6 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A queue bunched keyframe requests](a-queue-bunches-keyframe-requests.md)
 - [A relay let a room go in the midst of a backlog](a-relay-let-go-amid-a-backlog.md)
 - [A relay that missed a return to the air saved nothing from after it](a-relay-missed-a-return.md)
-- [A retransmission of muted speech passed for the speaker's return](a-retransmission-passed-for-a-return.md)
 - [A revocation was acknowledged before the relay's loop woke](a-revocation-was-acknowledged-before-its-loop-woke.md)
 - [Trials of video cut a narrow listener's audio](trials-of-video-cut-a-listeners-audio.md)
 - [Packets that awaited their verdict died with their relay](waiting-packets-died-with-their-relay.md)
@@ -52,10 +51,13 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A failed sync of the packet log was only logged](a-failed-sync-was-only-logged.md)
 - [After a relay's death, the survivor's first loops were overloaded while most were unused](a-failover-overloaded-a-relays-first-loops.md)
 - [A far trunk left from another address than was dialed](a-far-trunk-left-from-another-address.md)
+- [A fast encoder was quarantined for 30 s on each side of a mute](a-fast-encoder-was-quarantined-around-a-mute.md)
 - [A filled hole's retransmission could reuse an SRTP nonce](a-filled-hole-could-reuse-a-nonce.md)
 - [A relay vouched for what its full inbox had dropped](a-full-inbox-was-vouched-for.md)
 - [A Go speaker lost the first second of speech after every unmute](a-go-speaker-lost-a-second-after-an-unmute.md)
+- [A heartbeat confirmed a change that no loop had applied](a-heartbeat-confirmed-what-no-loop-had-applied.md)
 - [An encoder's held request replaced its later one](a-held-offer-replaced-a-later-one.md)
+- [A kick just after a fresh offer dropped what waited on the earlier connection](a-kick-after-an-offer-dropped-the-earlier-queue.md)
 - [A kick before a connection's first check filled the quarantine](a-kick-before-the-first-check-filled-the-quarantine.md)
 - [A relay retransmitted a speaker over 1 s after their kick](a-kicked-speaker-was-retransmitted.md)
 - [A sender that lagged just after a move lost speech then, and at each unmute](a-lagging-sender-lost-speech-after-a-move.md)
@@ -75,13 +77,18 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A relay's stop lost what was sent until its speakers noticed](a-relays-stop-lost-speech.md)
 - [A retransmission was dated by a report from after a slip](a-repair-was-dated-by-a-later-report.md)
 - [An encoder that was replaced through another edge came back](a-replaced-encoder-came-back.md)
+- [A retransmission of muted speech passed for the speaker's return](a-retransmission-passed-for-a-return.md)
 - [A reused key answered for another offer, or another session](a-reused-key-answered-for-another-offer.md)
+- [A relay that got a room back dropped a stalled link's speech](a-room-that-came-back-lost-a-backlog.md)
 - [A room's end made speakers move, and muted frames reached the quarantine](a-rooms-end-made-speakers-move.md)
 - [A round trip between two visits to the standby let a mute out](a-round-trip-between-two-visits-let-a-mute-out.md)
 - [A sender's backlog passed for speech from after an unmute](a-senders-backlog-passed-for-new.md)
+- [A sender's clock dated muted speech before the mute](a-senders-clock-dated-muted-speech-before-the-mute.md)
+- [A show that went live while its relays were cut off was only in the quarantine](a-show-that-went-live-in-a-cut-was-quarantined.md)
 - [A slot's timestamps stepped back after a stall](a-slots-timestamps-stepped-back.md)
 - [Speech before a mute was lost if its link drained slowly](a-slow-drain-lost-speech-before-a-mute.md)
 - [A slow round trip condemned held speech](a-slow-round-trip-condemned-held-speech.md)
+- [A space in an offer turned retransmission off](a-space-in-an-offer-turned-retransmission-off.md)
 - [A speaker's slow video encoder put their picture out of step](a-speakers-slow-video-was-mixed-late.md)
 - [A stall of a link let muted speech out](a-stall-let-muted-speech-out.md)
 - [A stalled link's backlog was policed away](a-stalled-links-backlog-was-policed-away.md)
@@ -103,10 +110,12 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [An encoder's queue counted twice after a pause](an-encoders-queue-counted-twice.md)
 - [A restarted relay took erased blocks for damage](an-erased-block-passed-for-damage.md)
 - [An older relay handed in withdrawals as packets](an-older-relay-handed-in-withdrawals.md)
+- [A listener's opening was resent before the path was measured](an-opening-was-resent-before-the-path-was-measured.md)
 - [An upload's limit parted late video from its keyframe](an-upload-parted-video-from-its-keyframe.md)
 - [An upload let go of the keyframe that the next one needed](an-upload-took-a-later-uploads-keyframe.md)
 - [Another device's clock backdated muted speech into a track](another-devices-clock-backdated-a-mute.md)
 - [Answers to a relay's own NACKs used up the sender's rate limit](answers-to-nacks-used-up-the-limit.md)
+- [An offer whose audio and video shared a payload type was accepted](audio-and-video-shared-a-payload-type.md)
 - [A speaker's audio stayed choppy after a stall](audio-stayed-choppy-after-a-stall.md)
 - [Backlogs left the queue before the evidence that dates them](backlogs-left-before-their-dates.md)
 - [A relay that could send and not receive kept its rooms silent for 10 s](deaf-relay-keeps-its-speakers.md)
@@ -120,6 +129,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A packet of speech that was lost just before a move did not reach the other speakers](last-packet-lost-at-a-move.md)
 - [Late backstage sound reached a new moderator](late-backstage-sound-reached-a-new-moderator.md)
 - [A late loop sent 4.4 times as much FEC](late-loop-sends-more-fec.md)
+- [A relay that heard of several changes at once dropped the video between them](late-news-of-several-changes-lost-video.md)
 - [Late simulcast was not exported](late-simulcast-was-not-exported.md)
 - [Late speech was destroyed](late-speech-was-destroyed.md)
 - [Late video that only a store got lacked its keyframe](late-video-lacked-its-keyframe.md)
@@ -276,6 +286,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A feed held for a whole cut, although another mixer heard its relay](a-feed-held-for-a-whole-cut.md)
 - [A follower who was reconnecting missed the room's last events](a-follower-missed-the-last-events.md)
 - [A former host kept restreams, keys and tracks, and permission was decided in six places](a-former-host-kept-their-powers.md)
+- [A former host took the room back](a-former-host-took-the-room-back.md)
 - [A former host's stream outlasted its token](a-former-hosts-stream-outlasted-its-token.md)
 - [A request that was forwarded to a paused node ran again when it resumed](a-forwarded-request-ran-twice.md)
 - [A full cell left its relays too little slack](a-full-cell-left-too-little-slack.md)
@@ -296,7 +307,9 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A user within the limits got no viewer's token](a-large-user-got-no-viewers-token.md)
 - [Clocks that were behind at the start shortened the retention](a-late-clock-shortened-the-retention.md)
 - [A late copy of a drain stopped the node's next run](a-late-drain-stopped-the-next-run.md)
+- [An unmute that landed late was dated before the mute that it undid](a-late-unmute-was-dated-before-a-mute.md)
 - [A cell that had lost its uplink freed seats and ended rooms](a-lost-uplink-ended-rooms.md)
+- [A lost uplink ended every room if the API nodes went with it](a-lost-uplink-took-the-api-nodes-with-it.md)
 - [A muted spotlight hid a shared screen](a-muted-spotlight-hid-a-shared-screen.md)
 - [A relay on a narrow link refused every room](a-narrow-link-refused-every-room.md)
 - [A new cell carried a copy's addresses into the service](a-new-cell-carried-a-copy-into-the-service.md)
@@ -309,6 +322,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A recovered cell forgot its refusal, and opened a second room](a-recovered-cell-forgot-its-refusal.md)
 - [A recovered cell outran its own record](a-recovered-cell-outran-its-record.md)
 - [A recovery forgot the keys that had been handed over](a-recovery-forgot-handed-over-keys.md)
+- [A refusal of a room as too soon never passed](a-refusal-as-too-soon-never-passed.md)
 - [A refused opening's key answered for other terms](a-refused-key-answered-for-another-body.md)
 - [A refused WHIP offer made a join and a leave](a-refused-whip-offer-made-events.md)
 - [A rehearsal blocked a relay's drain](a-rehearsal-blocked-a-relays-drain.md)
@@ -329,6 +343,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A short rollback of the ledger lost an image, and could lose late speech](a-short-rollback-lost-an-image.md)
 - [A starved mixer was blamed for its link, and lost its rooms to others on the same cores](a-starved-mixer-was-blamed-for-its-link.md)
 - [A signaling stream went back to version 0](a-stream-went-back-to-version-zero.md)
+- [A successor was locked out](a-successor-was-locked-out.md)
 - [A repeat lost its answer under a minute after a timeout had ended the room](a-timeouts-end-cut-the-answers-short.md)
 - [A request that outlasted 4,096 later changes happened again](a-very-late-copy-happened-again.md)
 - [A `mute_video` let out pictures from under an earlier `video_off`](a-video-mute-let-out-an-earlier-pause.md)
@@ -387,6 +402,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [Signaling streams that nobody read cut a node off from another cell](unread-streams-cut-a-cell-off.md)
 - [Uploads at once passed a room's limit](uploads-at-once-passed-the-limit.md)
 - [Viewers used up seated guests' rate limit, and another cell gave a moderator a guest's](viewers-used-up-the-guests-rate-limit.md)
+- [Webhook posts had no Content-Type](webhook-posts-had-no-content-type.md)
 
 ## Ledger
 
@@ -436,6 +452,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A new leader handed the lead to the node that had just died](the-lead-was-handed-to-a-dead-member.md)
 - [In the restore runbook the empty cell opened rooms, and announced old numbers with other bytes](the-restore-runbook-opened-rooms-in-an-empty-cell.md)
 - [The stand-ins kept a cell down for the loss of one node or one zone](the-stand-ins-kept-a-cell-down.md)
+- [Two failed disks of six stopped every change](two-failed-disks-stopped-every-change.md)
 - [A ledger of five went on with two members](two-of-five-members-acknowledged-writes.md)
 - [Two of three control nodes ran on sound disks, and the ledger stayed down](two-of-three-did-not-serve.md)
 - [A room's users and metadata outlasted a recovery](users-outlasted-a-recovery.md)
@@ -587,18 +604,25 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 **Closed**
 
+- [A busy page lost a replay's last timed message](a-busy-page-lost-the-last-timed-message.md)
+- [A change between picture and sound alone repeated messages, or never came](a-change-of-tracks-upset-the-player.md)
+- [A JavaScript client began at a node that did not exist](a-client-began-at-a-node-that-did-not-exist.md)
+- [A download was an empty 200 where fetch cannot stream](a-download-was-empty-where-fetch-cannot-stream.md)
 - [One failed renewal ended the players](a-failed-renewal-ended-the-players.md)
 - [The Go player took a failed renewal for the feed's end](a-failed-renewal-passed-for-the-end.md)
 - [A Go speaker that never connected freed the seat of the client on air](a-go-speaker-that-never-connected-freed-the-seat.md)
 - [A JavaScript download hung on a silent node](a-javascript-download-hung-on-a-silent-node.md)
 - [Beside a dead edge, a pause delayed a first picture](a-late-first-picture-beside-a-dead-edge.md)
 - [A leave died with its page](a-leave-died-with-its-page.md)
+- [A new player fired the last room's timed messages](a-new-player-fired-the-last-rooms-messages.md)
 - [A page that never connected hid the video of the client on air](a-page-that-never-connected-hid-the-video.md)
 - [A pause of over 2 s left new viewers behind](a-pause-leaves-new-viewers-behind.md)
 - [A paused player started by itself](a-paused-player-started-by-itself.md)
 - [A picture that was turned off came back](a-picture-that-was-off-came-back.md)
+- [A speaker with a platform still needed workers from blobs](a-platform-still-needed-blob-workers.md)
 - [A player took its own change to sound for the viewer's pause](a-player-took-its-own-pause-for-the-viewers.md)
 - [A player without Media Source Extensions stopped at its first token's expiry](a-player-without-mse-never-renewed-its-token.md)
+- [A poster kept a video with no size at 360p](a-poster-kept-a-video-small.md)
 - [The Go client took a proxy's refusal for the service's](a-proxys-refusal-was-final.md)
 - [A Go speaker whose seat was taken over accepted speech for 12 s more](a-replaced-go-speaker-was-not-told.md)
 - [The watch page's replay left out the segments that had failed in an outage](a-replay-skipped-segments.md)
@@ -607,6 +631,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A speaker who left while joining went on air](a-speaker-who-left-while-joining-went-on-air.md)
 - [A token function that never answered hung a player](a-token-function-hung-a-player.md)
 - [A viewer who came late in a pause started over 4 s behind](a-viewer-who-came-late-in-a-pause.md)
+- [A speaker gave up a working connection as unreachable](a-working-connection-was-given-up-as-unreachable.md)
 - [The npm package's room kept its occupants after the end](an-ended-room-kept-its-occupants.md)
 - [An undrawn canvas passed for a broken frame](an-undrawn-canvas-passed-for-a-broken-frame.md)
 - [A browser that changed network was off the air for 17 to 30 s](browser-changes-network.md)
