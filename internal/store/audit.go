@@ -47,6 +47,8 @@ type auditor struct {
 	folders folderWatch
 	last    bool // No audit follows this one.
 	zones   zoneAudit
+	// wasWhole says that an audit of this disk has left nothing to copy.
+	wasWhole bool
 }
 
 func newAuditor(s *store, w witness) *auditor {
@@ -60,7 +62,11 @@ func newAuditor(s *store, w witness) *auditor {
 type rangePlan struct {
 	packRange       pack.Range
 	wanted, surplus []feed.PackID
+	// exposed have their homes elsewhere, and too few copies there.
+	exposed []feed.PackID
 }
+
+func (p rangePlan) lacking() int { return len(p.wanted) + len(p.exposed) }
 
 // audit counts all that the disk lacks before it copies any of it, and only a pass that finds
 // nothing lacking says so. A pass may take hours, and packs are saved meanwhile.
@@ -99,7 +105,12 @@ func (a *auditor) audit(ctx context.Context) error {
 	err, left := uncounted, 0
 	a.absent.Store(nil)
 	for _, plan := range plans {
-		missing, lost, failure := a.restoreAll(ctx, plan.wanted)
+		if a.absentIsBack() && !a.last {
+			a.diskState.auditAllBut(nil)
+			return err
+		}
+		// The other stores may have started, or made their copies, since the survey.
+		missing, lost, failure := a.restoreAll(ctx, append(plan.wanted, a.exposed(ctx, plan.packRange, plan.exposed)...))
 		if delete(a.lost, plan.packRange); lost > 0 {
 			a.lost[plan.packRange] = lost
 		}
@@ -116,12 +127,12 @@ func (a *auditor) audit(ctx context.Context) error {
 		a.caughtUp.Store(false)
 	} else if uncounted == nil {
 		a.caughtUp.Store(true)
+		a.wasWhole = true
 		a.zones.finish()
 	}
 	var covered []string
 	for _, s := range a.mirror.Nodes(ledger.Store) {
-		absent := !a.downSince[s.Name].IsZero() && !slices.ContainsFunc(a.present, func(p ledger.Node) bool { return p.Name == s.Name })
-		if absent && err == nil {
+		if a.isAbsent(s.Name) && err == nil {
 			covered = append(covered, s.Name)
 		}
 	}
@@ -130,10 +141,11 @@ func (a *auditor) audit(ctx context.Context) error {
 }
 
 // bringsPacks reports whether a plan wants more than the packs that no store had at the last try.
-func (a *auditor) bringsPacks(plan rangePlan) bool { return len(plan.wanted) > a.lost[plan.packRange] }
+func (a *auditor) bringsPacks(plan rangePlan) bool { return plan.lacking() > a.lost[plan.packRange] }
 
 // distrustDisk forgets what the audits so far have found.
 func (a *auditor) distrustDisk() {
+	a.wasWhole = false
 	a.caughtUp.Store(false)
 	a.covers.Store(nil)
 	a.metrics.wanting.Set(math.NaN())
@@ -158,47 +170,57 @@ func (a *auditor) survey(ctx context.Context) (plans []rangePlan, wanting int, e
 	for _, w := range writers {
 		for _, packRange := range a.diskState.startAudit(w.ID, w.Settled) {
 			plan, failure := a.planRange(ctx, w, packRange, min(packRange.First+pack.RangeSize, w.Settled))
-			if plans, wanting = append(plans, plan), wanting+len(plan.wanted); failure != nil {
+			if plans, wanting = append(plans, plan), wanting+plan.lacking(); failure != nil {
 				a.diskState.auditAgain(packRange)
 				err = cmp.Or(err, failure)
 			}
 		}
-		unsettled, failure := a.missingUnsettled(w)
-		wanting, err = wanting+len(unsettled), cmp.Or(err, failure)
-		// Later these are mostly third copies on their way, and can wait until they are settled.
-		if len(unsettled) > 0 && (a.last || !a.caughtUp.Load() || a.zones.due()) {
-			plans = append(plans, rangePlan{packRange: pack.RangeOf(unsettled[0]), wanted: unsettled})
+		unsettled, failure := a.planUnsettled(ctx, w)
+		err = cmp.Or(err, failure)
+		for _, plan := range unsettled {
+			// Later these are mostly third copies on their way, and can wait until they are settled.
+			if wanting += plan.lacking(); plan.lacking() > 0 && (a.last || !a.caughtUp.Load() || a.zones.due()) {
+				plans = append(plans, plan)
+			}
 		}
 	}
 	return plans, wanting, err
 }
 
-// missingUnsettled returns the packs that belong here and are not, among those that are committed and not settled yet.
-func (a *auditor) missingUnsettled(w ledger.Writer) (missing []feed.PackID, err error) {
-	held := map[pack.Range][]uint64{}
-	for _, seq := range w.Marked {
-		id := feed.PackID{Writer: w.ID, Seq: seq}
-		packRange := pack.RangeOf(id)
-		if _, listed := held[packRange]; !listed {
-			if held[packRange], err = a.disk.List(packRange); err != nil {
-				return missing, err
+// planUnsettled deals with the packs that are committed and not settled yet.
+func (a *auditor) planUnsettled(ctx context.Context, w ledger.Writer) (plans []rangePlan, _ error) {
+	for marked := w.Marked; len(marked) > 0; {
+		plan := rangePlan{packRange: pack.RangeOf(feed.PackID{Writer: w.ID, Seq: marked[0]})}
+		held, err := a.disk.List(plan.packRange)
+		if err != nil {
+			return plans, err
+		}
+		for ; len(marked) > 0 && marked[0] < plan.packRange.First+pack.RangeSize; marked = marked[1:] {
+			switch id := plan.packRange.Pack(marked[0]); {
+			case has(held, id.Seq):
+			case a.isHome(id):
+				plan.wanted = append(plan.wanted, id)
+			default:
+				plan.exposed = append(plan.exposed, id)
 			}
 		}
-		if !has(held[packRange], seq) && a.isHome(id) {
-			missing = append(missing, id)
-		}
+		plan.exposed = a.exposed(ctx, plan.packRange, plan.exposed)
+		plans = append(plans, plan)
 	}
-	return missing, nil
+	return plans, nil
 }
 
 // updateHomes finds the stores that count as homes. This one always does: as the home of no pack, it would seem whole.
+// A store that has yet to be whole waits for none that is down, since it cannot know for how long that one has been.
 func (a *auditor) updateHomes(listed []ledger.Node, now time.Time) {
 	present := slices.DeleteFunc(slices.Clone(listed), func(s ledger.Node) bool {
 		if s.State != ledger.Down || s.Name == a.name {
 			delete(a.downSince, s.Name)
 			return false
 		}
-		a.downSince[s.Name] = cmp.Or(a.downSince[s.Name], now)
+		if a.downSince[s.Name] = cmp.Or(a.downSince[s.Name], now); !a.wasWhole {
+			a.downSince[s.Name] = now.Add(-absentAfter)
+		}
 		return now.Sub(a.downSince[s.Name]) >= absentAfter
 	})
 	if !slices.EqualFunc(present, a.present, func(x, y ledger.Node) bool { return x.Name == y.Name && x.Zone == y.Zone }) {
@@ -248,8 +270,11 @@ func (a *auditor) planRange(ctx context.Context, w ledger.Writer, packRange pack
 			plan.surplus = append(plan.surplus, id)
 		case !here && a.isHome(id) && (!w.Misses(seq) || slices.Contains(elsewhere(), seq)):
 			plan.wanted = append(plan.wanted, id)
+		case !here && !w.Misses(seq):
+			plan.exposed = append(plan.exposed, id)
 		}
 	}
+	plan.exposed = a.exposed(ctx, packRange, plan.exposed)
 	return plan, err
 }
 
