@@ -55,6 +55,7 @@ type controlCmd struct {
 func (c *controlCmd) Validate() error { return errors.Join(c.Flags.Validate(), c.Config.Validate()) }
 
 func (c *controlCmd) Run(ctx context.Context) error {
+	c.CellName = c.Cell
 	return play(ctx, ledger.Control, c.Flags, node.Departure{}, c.Config, control.Run)
 }
 

@@ -67,6 +67,8 @@ type Superblock struct {
 	Audited Zoning `json:"audited,omitempty"`
 	// Zone is from the node's flags. It is only in the copy that a node gives to its peers.
 	Zone string `json:"zone,omitempty"`
+	// Seal shows which secret the node had. It is only in a bucket's shared superblock, where no handshake shows that.
+	Seal string `json:"seal,omitempty"`
 }
 
 // Rev returns the latest revision that a ledger must have to match the superblock.

@@ -91,6 +91,16 @@ func NoteBucketSuperblock(ctx context.Context, kv KV) error {
 // DropObjection is the step that takes back what a node has said against the ledger.
 func DropObjection(name string) Op { return Delete(objectionsPrefix + name) }
 
+// HasObjected reports whether the node with a superblock has reached this very ledger, and has refused it for that superblock's cell.
+func HasObjected(ctx context.Context, kv KV, s Superblock) (bool, error) {
+	e, err := read(ctx, kv, objectionsPrefix+s.Name)
+	if err != nil {
+		return false, fmt.Errorf("read the objection of %s: %w", s.Name, err)
+	}
+	o, err := Decode[objection](e)
+	return strings.Contains(o.Why, "cell "+s.Cell), err // Every [Mismatch] names the disk's cell.
+}
+
 func deleteAll(prefix string) Op { return DeleteRange(prefix, PrefixEnd(prefix)) }
 
 type approval struct {
@@ -397,7 +407,8 @@ func (w *witness) askBucket(ctx context.Context, kv KV, h review) (hasSuperblock
 	}
 	switch {
 	case Refused(err):
-		return true, &Unverified{Why: fmt.Sprint("by the superblocks in S3, ", err), Disputed: true}
+		why := fmt.Sprint("by the superblocks in S3, ", err, "; if the bucket is another cell's, give this cell an --s3 of its own")
+		return true, &Unverified{Why: why, Disputed: true}
 	case err != nil:
 		return false, &Unverified{
 			Why: "the ledger has started from its disks, which may be old copies, and waits for S3 to verify it: " + err.Error(),

@@ -104,7 +104,7 @@ func (n *Node) checkSuperblock(ctx context.Context) error {
 		return &ledger.Unverified{Why: fmt.Sprintf("%s lacks the superblock of cell %s; correct its --s3", n.S3, own.Cell), Disputed: true}
 	case len(superblocks) > 0:
 	case n.Role == ledger.Control:
-		err = n.bucket.SaveSuperblock(ctx, "", own)
+		err = n.bucket.SaveSuperblock(ctx, "", sealed(n.Secret, own))
 	default:
 		return errors.New("no control node has written one")
 	}

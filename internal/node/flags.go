@@ -48,6 +48,8 @@ type Flags struct {
 	// against Ceph. Turn it on, before a cell's first start, if you have one and no disks to spare. See journal/cost-of-saving.md.
 	S3       string `name:"s3" env:"KITELINE_S3" group:"S3 in place of disks" placeholder:"URL" help:"Keep the feeds in this bucket, as in https://HOST/BUCKET/PREFIX. Give it to every node but the relays, with credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, in ~/.aws, or by the machine's role."`
 	S3Region string `name:"s3-region" env:"KITELINE_S3_REGION" group:"S3 in place of disks" default:"us-east-1" help:"The bucket's region (${default})."`
+	// CellName is a control node's --cell, which the role's own settings parse.
+	CellName string `kong:"-"`
 
 	EtcdFlags `group:"An etcd of your own"`
 }

@@ -9,11 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/recording/bucket"
 )
 
@@ -98,38 +95,6 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 	// A backup knows nothing of later recoveries, whose generations other nodes and cells may have seen. The time sets this one above those.
 	next.RecoveryGeneration = max(next.RecoveryGeneration+1, uint64(max(time.Now().Unix(), 0)))
 	return next, nil
-}
-
-// refusingStores returns the indexes of the stores that refuse this ledger. Call it before the halt, which they all refuse.
-func (r *recovery) refusingStores(ctx context.Context) (refusing []int) {
-	for i, superblock := range r.superblocks {
-		if _, onDisk := r.sources[i].(storeSource); !onDisk {
-			continue
-		}
-		if _, err := superblock.Check(ctx, r.kv); ledger.Refused(err) {
-			refusing = append(refusing, i)
-		}
-	}
-	return refusing
-}
-
-// checkNoOtherLedger returns an error if a store that refuses this ledger obeys another, which is running.
-// The store's cell is then serving, and a recovery would give that cell a second ledger.
-//
-// It takes seconds if the stores' own control nodes are gone. So it follows the halt, or an empty ledger would begin to serve meanwhile.
-func (r *recovery) checkNoOtherLedger(ctx context.Context, refusing []int) error {
-	var asking errgroup.Group
-	for _, i := range refusing {
-		asking.Go(func() error {
-			store := r.sources[i].(storeSource)
-			if !node.ObeysALedger(ctx, store.mesh, store.addr) {
-				return nil
-			}
-			return fmt.Errorf("the store at %s obeys a running ledger of cell %s, and --join leads to another, so nothing was changed. "+
-				"Check --store and --join. If that cell's ledger is to be replaced, stop its control nodes first", store.addr, r.superblocks[i].Cell)
-		})
-	}
-	return asking.Wait()
 }
 
 // countStores returns nil if enough of the cell's stores are there with their packs.

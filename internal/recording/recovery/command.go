@@ -34,6 +34,9 @@ type Command struct {
 	// Force brings a cell back without stores that are lost for good. There is no gain to measure. It is off because recordings may
 	// come back short, and deleted ones may return. Turn it on only when those stores cannot be started. See journal/recovery.md.
 	Force bool `env:"-" help:"Go on although too many stores are absent or empty, or saved data cannot be read."`
+	// CellID lets a recovery take packs that cannot be shown to be this ledger's. There is no gain to measure. It is empty because they
+	// may be another cell's, whose ledger is only down. Give it only when the command asks. See journal/whose-packs-a-recovery-takes.md.
+	CellID string `env:"-" placeholder:"ID" help:"Say that the stores or the bucket of the cell with this id are the right ones, if the command cannot tell."`
 	// SameBucket lets nodes use a host of S3 that none of them can check. There is no gain to measure.
 	// It is off because what is saved to a replica is announced and cannot be served. Turn it on only for another way to the bucket itself.
 	// See journal/bugs/a-replica-passed-for-the-bucket.md.
@@ -66,6 +69,7 @@ func (c *Command) Run(ctx context.Context) error {
 	peers := mesh.New(identity)
 	r := &recovery{
 		kv: kv, storage: flags.Storage(), bucketHost: flags.BucketHost(), wait: c.Wait, force: c.Force, dryRun: c.DryRun, out: os.Stdout,
+		cellID: c.CellID, secret: secret,
 	}
 	r.quiesce = bucket.WriteLease // Stores with disks hear of the halt sooner.
 	r.firstSalt = ledger.SaltsOf(secret.Key(ledger.FirstSaltPurpose))
@@ -170,6 +174,9 @@ func (c *Command) openBucket(ctx context.Context, r *recovery, flags node.Flags,
 	}
 	superblock, err := await(ctx, c.Wait, s3.Superblock)
 	r.sources, r.superblocks = []source{s3Source{s3}}, []ledger.Superblock{superblock}
+	if err == nil {
+		r.controlsCells = node.CellNames(ctx, m.HTTP, c.Join)
+	}
 	if err == nil && !c.DryRun {
 		err = c.probeControls(ctx, r, m, s3)
 	}

@@ -1,8 +1,11 @@
 package recovery
 
 import (
+	"context"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
@@ -26,5 +29,52 @@ func TestARecoveryRefusesTheStoresOfAnotherCellThatIsServing(t *testing.T) {
 	other.archive()
 	if got := other.feeds("theirs"); got != "theirs=abcd" {
 		t.Errorf("the other cell has %s", got)
+	}
+}
+
+func TestARecoveryRefusesTheStoresOfAnotherCellWhoseLedgerIsDown(t *testing.T) {
+	t.Parallel()
+	other := newCell(t)
+	other.publish("theirs", "ab")
+	other.superblock.Name = "store-0"
+	other.replaceLedger(memory.New())
+	attempt := func() error {
+		r := other.recovery()
+		r.cellID, r.force, r.wait = "", true, 100*time.Millisecond
+		return r.run(t.Context())
+	}
+	object := func(s ledger.Superblock) {
+		why := (&ledger.Mismatch{Superblock: s}).Error()
+		other.do(ledger.PutJSON("objections/"+s.Name, map[string]string{"why": why}))
+	}
+	object(ledger.Superblock{Identity: ledger.NewIdentity(), Name: "store-0"}) // The ledger's own store has the same name.
+	if err := attempt(); err == nil || !strings.Contains(err.Error(), "--cell-id "+other.superblock.Cell) {
+		t.Errorf("the recovery returned %v", err)
+	}
+	if cell := must(ledger.ReadIdentity(t.Context(), other.kv)).Cell; cell != "" {
+		t.Fatalf("it has left a ledger of cell %s", cell)
+	}
+	object(other.superblock)
+	check(attempt())
+}
+
+func TestOnlyARunningLedgerMovesTheMarkOfABucket(t *testing.T) {
+	// Each case has the shared superblock's writer and revision, second by second.
+	for marks, running := range map[string]bool{
+		"a1 a1 a1 a1 a1 a1 a1": false,
+		"a1 a2 a2 b3 b3 c4 c4": false, // Each node saves the last mark that it had.
+		"a1 a2 a3 a4 a5 a6 a7": true,
+		"a1 a1 a1 a1 b5 b6 b7": true, // The writer has died, and another takes over.
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			got, err := markMoves(t.Context(), func(context.Context) (ledger.Superblock, error) {
+				mark := strings.Fields(marks)[time.Since(began)/time.Second]
+				return ledger.Superblock{Name: mark[:1], HighWaterMark: ledger.HighWaterMark{Rev: int64(mark[1])}}, nil
+			})
+			if got != running || err != nil {
+				t.Errorf("%s gives %v, %v", marks, got, err)
+			}
+		})
 	}
 }

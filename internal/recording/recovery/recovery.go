@@ -26,6 +26,7 @@ import (
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
 const (
@@ -51,6 +52,11 @@ type recovery struct {
 	storage, bucketHost string
 	// controlsHosts have been shown to lead to that bucket too.
 	controlsHosts []string
+	// controlsCells has the --cell of each control node that was given one. It is read only for a bucket.
+	controlsCells []string
+	// cellID is the cell whose packs the operator has said that these are, or "".
+	cellID string
+	secret mesh.Secret
 	// firstSalt is what the secret gives, for superblocks that are too old to have any.
 	firstSalt ledger.Salts
 
@@ -85,17 +91,23 @@ func (r *recovery) run(ctx context.Context) error {
 	if err == nil {
 		err = r.checkSecondStore()
 	}
+	var refusing []int
+	if err == nil {
+		refusing, err = r.refusingSources(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	haltedBefore, refusing := r.remains.Halted, r.refusingStores(ctx)
+	haltedBefore := r.remains.Halted
 	if r.halt = ledger.NewHalt(r.kv); !r.dryRun {
-		if identity, err = r.beginHalt(ctx, identity); err == nil && !clock.Sleep(ctx, r.quiesce) {
-			err = ctx.Err()
-		}
+		identity, err = r.beginHalt(ctx, identity)
 	}
+	quiet := time.Now().Add(r.quiesce)
 	if err == nil {
-		err = r.checkNoOtherLedger(ctx, refusing)
+		err = r.checkOwner(ctx, refusing)
+	}
+	if err == nil && !r.dryRun && !clock.Sleep(ctx, time.Until(quiet)) {
+		err = ctx.Err()
 	}
 	var inv *inventory
 	var root feed.Ref

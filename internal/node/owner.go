@@ -1,0 +1,52 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/fetch"
+	"kiteline.dev/kiteline/internal/wire/mesh"
+)
+
+// A bucket answers whoever has its credentials, so it cannot show whose it is as a store does. A recovery goes by these instead.
+
+// cellNameRoute is where a control node gives its --cell, even while it refuses the ledger.
+const cellNameRoute = "/stamp/cell-name"
+
+// sealed returns a superblock with the seal of a secret, which reveals nothing of that secret.
+func sealed(secret mesh.Secret, superblock ledger.Superblock) ledger.Superblock {
+	superblock.Seal = fmt.Sprintf("%.16x", secret.Key("seal of cell "+superblock.Cell))
+	return superblock
+}
+
+func (n *Node) sealedSuperblock() ledger.Superblock { return sealed(n.Secret, n.Ledger.Superblock()) }
+
+// SealFits reports whether a superblock may have been written with a secret, or with either of the two of a rotation.
+// One without a seal, as from format 9, fits any.
+func SealFits(secret mesh.Secret, superblock ledger.Superblock) bool {
+	fits := func(line mesh.Secret) bool { return sealed(line, superblock) == superblock }
+	return superblock.Seal == "" || slices.ContainsFunc(secret.All(), fits)
+}
+
+func (n *Node) serveCellName(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, n.CellName) }
+
+// CellNames returns the --cell of those control nodes on S3 that answer and were given one.
+func CellNames(ctx context.Context, mesh *http.Client, addrs []string) []string {
+	ctx, cancel := context.WithTimeout(ctx, StoreTimeout)
+	defer cancel()
+	names := make([]string, len(addrs))
+	var asking sync.WaitGroup
+	for i, addr := range addrs {
+		asking.Go(func() {
+			if name, err := fetch.Get(ctx, mesh, "https://"+addr+cellNameRoute); err == nil {
+				names[i] = string(name)
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+}
