@@ -168,7 +168,7 @@ func (c *cell) erasePack(d *disk, id feed.PackID, gone func(room.ID) bool, liste
 		d.packs[id], _, _ = pack.Erase(id, bytes.Clone(d.packs[id]), gone) // No pack is damaged.
 		entries = must(pack.Contents(id, d.packs[id]))
 	}
-	switch entries = slices.DeleteFunc(entries, func(e pack.Entry) bool { return e.Kind == pack.Erased }); {
+	switch entries = slices.DeleteFunc(entries, func(e pack.Entry) bool { return e.Kind == pack.Erased || e.IsSpare() }); {
 	case len(entries) != 1 || entries[0].Kind != pack.Directory:
 	case listed[id]:
 		c.count(KeptDirectories)

@@ -28,7 +28,7 @@ type rangeVisit struct {
 type packVisit struct {
 	id    feed.PackID
 	rooms []catalog.Key
-	// others says that the pack has entries which are no room's, besides the directory that any pack of a log has.
+	// others says that the pack has entries which are no room's, besides its spares and the directory that any pack of a log has.
 	others, directory bool
 	// held says that only its directory is left, which a reader may still need.
 	held bool
@@ -103,7 +103,7 @@ func (e *eraser) erasePacks(ctx context.Context, packs []*packVisit) {
 		entries, p.err = pack.ReadTable(ctx, p.id, e.storage.tail)
 		p.rooms = roomsIn(entries)
 		p.others = slices.ContainsFunc(entries, func(e pack.Entry) bool {
-			return e.Room == "" && e.Kind != pack.Erased && e.Kind != pack.Directory
+			return e.Room == "" && e.Kind != pack.Erased && e.Kind != pack.Directory && !e.IsSpare()
 		})
 		p.directory = slices.ContainsFunc(entries, func(e pack.Entry) bool { return e.Kind == pack.Directory })
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -152,5 +153,19 @@ func BenchmarkErasingOnS3(b *testing.B) {
 			}
 			b.ReportMetric(float64(packs*b.N)/b.Elapsed().Seconds(), "packs/s")
 		})
+	}
+}
+
+func TestAPackIsNotKeptForItsSpares(t *testing.T) {
+	c, b := newS3Cell(t), pack.NewBuilder(feed.PackID{Writer: 1})
+	c.commit(1, 0, 1, "room")
+	c.settle()
+	b.AddSpare([]byte("section"))
+	b.Add(pack.Label{Room: "room", Kind: pack.Part}, []byte("part"))
+	c.Locked(func() { c.Objects[objectOf(1, 0)] = slices.Concat(b.Finish().Chunks...) })
+	c.delete("room")
+	c.check(c.janitor("store").eraser.erase(t.Context()))
+	if c.Objects[objectOf(1, 0)] != nil {
+		t.Error("the pack is still there")
 	}
 }

@@ -59,7 +59,7 @@ type Head struct {
 	// an outage too long to fill.
 	Anchors []Anchor
 
-	Init   Ref   // the fMP4 initialization section, saved with the first part
+	Init   Ref   // the fMP4 initialization section, saved with the first part, or by a recovery that found it lost
 	Recent []Ref // the last parts, ending with Next-1
 	Index  []Ref // the index pages that lead to all the parts before Recent
 	// Detours lead round the index pages that a recovery found lost.

@@ -101,7 +101,7 @@ type Variant struct {
 	Codecs string
 	// Peak and Average are in bits a second, for whole segments with their audio and headers.
 	Peak, Average int
-	// Init is its initialization section, which lies in the same pack as the head's. That of the best is the head's.
+	// Init is its initialization section. That of the best is the head's.
 	Init Ref
 }
 

@@ -94,9 +94,10 @@ func (p Pack) Size() int {
 
 // A Builder gathers entries into a pack without copying them.
 type Builder struct {
-	pack  Pack
-	table []byte
-	size  int
+	pack   Pack
+	table  []byte
+	size   int
+	spares map[string]bool
 }
 
 // NewBuilder starts an empty pack.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"slices"
 
 	"kiteline.dev/kiteline/internal/recording/catalog"
 	"kiteline.dev/kiteline/internal/recording/feed"
@@ -12,9 +11,6 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
-
-// airLogsPerPack is the size, in bytes, that closes a pack of air logs. A store that is full still takes one.
-const airLogsPerPack = 256 << 10
 
 // rebuildAirLog gives an air log to a room that was not in the catalog, from the news that its mixers saved with its parts.
 //
@@ -57,19 +53,12 @@ func keepAccess(recordings []*recording, inLedger map[room.ID]room.Participants)
 }
 
 // saveAirLogs saves the rebuilt logs, and names each in its room's head.
-func saveAirLogs(ctx context.Context, recordings []*recording, generation uint64, save catalog.Saver) (err error) {
-	rest := slices.DeleteFunc(slices.Clone(recordings), func(r *recording) bool { return r.airLog.Empty() && r.access == nil })
-	for len(rest) > 0 && err == nil {
-		err = save(ctx, func(b *pack.Builder) error {
-			for ; len(rest) > 0 && b.Size() < airLogsPerPack; rest = rest[1:] {
-				r := rest[0]
-				r.head.AirLog = catalog.AddAirLog(b, pack.Label{Room: r.room, Kind: pack.AirLog, Part: feed.Part(generation)}, r.airLog)
-				if r.access != nil { // The next recovery rebuilds the log afresh.
-					catalog.AddAccess(b, r.room, *r.access)
-				}
-			}
-			return nil
-		})
-	}
-	return err
+func saveAirLogs(ctx context.Context, recordings []*recording, generation uint64, save catalog.Saver) error {
+	rebuilt := func(r *recording) bool { return !r.airLog.Empty() || r.access != nil }
+	return saveEach(ctx, recordings, save, rebuilt, func(r *recording, b *pack.Builder) {
+		r.head.AirLog = catalog.AddAirLog(b, pack.Label{Room: r.room, Kind: pack.AirLog, Part: feed.Part(generation)}, r.airLog)
+		if r.access != nil { // The next recovery rebuilds the log afresh.
+			catalog.AddAccess(b, r.room, *r.access)
+		}
+	})
 }

@@ -40,7 +40,6 @@ func (inv *inventory) cachedReader(ctx context.Context) func(feed.Ref) ([]byte, 
 
 // countLost counts the parts that a recording's index points to, and that no store holds. Looking for each part's number in the packs
 // would miss some: a part whose commit was refused has the same number as the part that replaced it.
-// The init section needs no check, because it is in the same pack as the first part.
 func (inv *inventory) countLost(ctx context.Context, r *recording) error {
 	read, labelled := inv.cachedReader(ctx), &inv.rooms[r.room].parts
 	for part := feed.Part(0); part < r.head.Next && !r.erased; part++ {

@@ -8,6 +8,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/recording/catalog"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/recording/pack"
@@ -103,5 +104,68 @@ func TestARecordingWithAnEmptiedPackDoesNotPassForWhole(t *testing.T) {
 	r, report := halfErased(t, func(room.ID) bool { return true }).recovery(), new(strings.Builder)
 	if r.out = report; r.run(t.Context()) == nil || !strings.Contains(report.String(), "red (1 of 6 parts)") {
 		t.Errorf("the recovery went on, or did not name the room:\n%s", report)
+	}
+}
+
+// sections returns the initialization sections that a recovered room's head leads to.
+func (c *cell) sections(id room.ID) (text string) {
+	head, _, err := catalog.New(c.Read).Head(c.Context(), must(ledger.ReadCatalog(c.Context(), c.kv)).Root, id)
+	check(err)
+	for _, ref := range sectionsOf(&head) {
+		section, _ := c.Read(c.Context(), *ref)
+		text += string(section) + "|"
+	}
+	return text
+}
+
+func TestAShowPlaysFromAnyOneOfItsParts(t *testing.T) {
+	t.Parallel()
+	const parts = 5
+	for kept := range uint64(parts) {
+		c := newCell(t)
+		c.do(ledger.NewFeed("show", &feed.Head{Profile: feed.Standard}))
+		ladder := []feed.Opening{{Section: []byte("best")}, {Section: []byte("audio")}}
+		c.publisher.Claim(ledger.Bid{Room: "show", Epoch: 1}, ladder[0].Section, ladder...)
+		c.settle()
+		c.publish("show", longShow[:parts]+".")
+		for seq := range uint64(parts) {
+			if seq != kept {
+				c.lose(feed.PackID{Writer: 1, Seq: seq}, 3)
+			}
+		}
+		for range 2 { // The second recovery starts from the head that the first has made.
+			c.replaceLedger(memory.New())
+			r := c.recovery()
+			r.force = true
+			check(r.run(t.Context()))
+			if c.superblock.Identity = r.rebuilt; c.sections("show") != "best|best|audio|" {
+				t.Fatalf("with only part %d left, the show has the sections %q", kept, c.sections("show"))
+			}
+		}
+	}
+}
+
+// The packs of format 9 have no spares.
+func TestALostSectionIsTakenFromAnotherShowAndOutlastsIt(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	c.publish("show", "a.")
+	c.lose(feed.PackID{Writer: 1}, 3)
+	recoverCell := func() string {
+		c.replaceLedger(memory.New())
+		r, report := c.recovery(), new(strings.Builder)
+		r.force, r.out = true, report
+		check(r.run(t.Context()))
+		c.superblock.Identity = r.rebuilt
+		return report.String()
+	}
+	if report := recoverCell(); !strings.Contains(report, "initialization section no store holds") {
+		t.Errorf("the recovery does not say that the show cannot be played:\n%s", report)
+	}
+	c.publisher = publish.New(2)
+	c.publish("other", "b.")
+	recoverCell()
+	if c.lose(feed.PackID{Writer: 2}, 3); c.sections("show") != "^|" {
+		t.Errorf("the show has the sections %q", c.sections("show"))
 	}
 }

@@ -21,7 +21,7 @@ import (
 
 // These steps write what a recovery has found to the stores and the ledger.
 
-// writeCatalog saves the air logs and a new catalog in packs of a new writer, and returns its root.
+// writeCatalog saves the air logs, the replaced initialization sections and a new catalog in packs of a new writer, and returns its root.
 func (r *recovery) writeCatalog(ctx context.Context, inv *inventory, recordings []*recording, generation uint64) (feed.Ref, error) {
 	w := inv.writer(rand.Uint64(), 0)
 	save := func(ctx context.Context, fill func(*pack.Builder) error) error {
@@ -38,12 +38,34 @@ func (r *recovery) writeCatalog(ctx context.Context, inv *inventory, recordings 
 	if err := saveAirLogs(ctx, recordings, generation, save); err != nil {
 		return feed.Ref{}, err
 	}
+	if err := saveSections(ctx, recordings, save); err != nil {
+		return feed.Ref{}, err
+	}
 	records := inv.records(recordings, clock.At(time.Now()), generation)
 	var err error
 	if r.uptime, err = inv.readUptime(ctx, records); err != nil {
 		fmt.Fprintf(r.out, "Warning: the saved uptime cannot be read, so no recording expires until a whole retention has passed: %v\n", err)
 	}
 	return catalog.New(inv.read).Build(ctx, records, save)
+}
+
+// smallPack is the size, in bytes, that closes a pack of [saveEach]. A store that is full still takes one.
+const smallPack = 256 << 10
+
+// saveEach saves what add puts into a pack for each recording that is due.
+func saveEach(
+	ctx context.Context, recordings []*recording, save catalog.Saver, due func(*recording) bool, add func(*recording, *pack.Builder),
+) (err error) {
+	rest := slices.DeleteFunc(slices.Clone(recordings), func(r *recording) bool { return !due(r) })
+	for len(rest) > 0 && err == nil {
+		err = save(ctx, func(b *pack.Builder) error {
+			for ; len(rest) > 0 && b.Size() < smallPack; rest = rest[1:] {
+				add(rest[0], b)
+			}
+			return nil
+		})
+	}
+	return err
 }
 
 // readUptime returns as much time as is known to have passed in the cell, in an uptime that covers the records.

@@ -314,7 +314,7 @@ func (r *recovery) takeInventory(ctx context.Context) (*inventory, error) {
 // report prints what was found, and returns whether anything is lost that should be there.
 func (r *recovery) report(inv *inventory, recordings []*recording) (losses bool) {
 	var segments uint64
-	var headless, holed, cut, damaged []string
+	var headless, holed, unplayable, cut, damaged []string
 	recordings = slices.DeleteFunc(slices.Clone(recordings), func(rec *recording) bool { return rec.head.Rehearsal && rec.head.Next == 0 })
 	for _, rec := range recordings {
 		segments += rec.head.Next.Segment()
@@ -323,6 +323,9 @@ func (r *recovery) report(inv *inventory, recordings []*recording) (losses bool)
 		}
 		if rec.lostParts > 0 {
 			holed = append(holed, fmt.Sprintf("%s (%d of %d parts)", rec.room, rec.lostParts, rec.head.Next))
+		}
+		if rec.unplayable {
+			unplayable = append(unplayable, string(rec.room))
 		}
 		if rec.cutParts > 0 {
 			cut = append(cut, fmt.Sprintf("%s (%d parts)", rec.room, rec.cutParts))
@@ -340,6 +343,8 @@ func (r *recovery) report(inv *inventory, recordings []*recording) (losses bool)
 	}
 	list("Rooms of an older build with no saved head. Their bytes are kept, but their recordings are empty", headless)
 	list("Recordings with parts that no store holds. Those parts are served again if a store comes back with them", holed)
+	list("Recordings whose initialization section no store holds. They do not play until a recovery finds it, "+
+		"as in any show with the same profile and ladder", unplayable)
 	list("Recordings whose last parts no store holds. They end earlier, until a recovery finds those", cut)
 	list("Packs that are damaged on every store. They may have held the end of a recording, or a deletion", damaged)
 	root := r.remains.Catalog.Root
@@ -347,5 +352,5 @@ func (r *recovery) report(inv *inventory, recordings []*recording) (losses bool)
 	if uncataloged {
 		fmt.Fprintln(r.out, "The ledger has a catalog of recordings that is not among these packs. Check --store or --s3.")
 	}
-	return len(holed)+len(cut)+len(damaged) > 0 || uncataloged
+	return len(holed)+len(unplayable)+len(cut)+len(damaged) > 0 || uncataloged
 }

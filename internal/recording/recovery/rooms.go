@@ -43,6 +43,10 @@ type recording struct {
 	erased bool
 	// unindexed are those of the lost parts to which no index page leads, in order.
 	unindexed []feed.Part
+	// sections has the bytes of each initialization section that is lost where head points, and that another entry has.
+	sections map[feed.Ref][]byte
+	// unplayable says that no entry has one of them.
+	unplayable bool
 	// cutParts counts the parts that the ledger had after head.
 	cutParts int
 	// rivals are the packs of two mixers that continue head differently under one epoch. Either may have been announced.
@@ -136,6 +140,9 @@ func (inv *inventory) resolve(ctx context.Context, r *recording) error {
 	r.cutParts, r.head.Detours = max(0, int(inLedger.Next)-int(r.head.Next)), nil
 	if err := inv.countLost(ctx, r); err != nil {
 		return err
+	}
+	if err := inv.findSections(ctx, r); err != nil {
+		return fmt.Errorf("read an initialization section of room %s: %w", r.room, err)
 	}
 	if err := inv.rebuildAirLog(ctx, r, traces.airNews); err != nil {
 		return fmt.Errorf("read the air log of room %s: %w", r.room, err)

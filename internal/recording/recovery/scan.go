@@ -45,6 +45,8 @@ type inventory struct {
 	unsentEnds, namings []pack.Entry              // of those kinds
 	writers             map[uint64]*ledger.Writer // with Settled and Missing as far as the scan has come
 	packs               int
+	// sections has some copies of each initialization section.
+	sections map[sectionID][]feed.Ref
 	// uptime is the longest that was saved.
 	uptime pack.Entry
 	// damaged lists the packs that may have been acknowledged, and of which no copy can be read where it matters.
@@ -74,7 +76,7 @@ type roomTraces struct {
 func newInventory(sources []source) *inventory {
 	return &inventory{
 		sources: sources, rooms: map[room.ID]*roomTraces{}, deleted: map[catalog.Key]bool{}, writers: map[uint64]*ledger.Writer{},
-		unreadable: map[feed.PackID]bool{}, void: map[feed.PackID]bool{},
+		unreadable: map[feed.PackID]bool{}, void: map[feed.PackID]bool{}, sections: map[sectionID][]feed.Ref{},
 	}
 }
 
@@ -179,6 +181,9 @@ func (inv *inventory) scanPack(ctx context.Context, id feed.PackID, holders []so
 		inv.deleted[key] = true
 	}
 	for _, e := range entries {
+		if e.Kind == pack.Init {
+			inv.noteSection(e.Ref)
+		}
 		switch {
 		case e.Room != "":
 			inv.room(e.Room).note(e)
