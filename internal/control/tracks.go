@@ -127,8 +127,7 @@ func (s *server) givenUp(ctx context.Context) func(feed.PackID) bool {
 	return func(id feed.PackID) bool {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 		defer cancel()
-		lost, _ := packs.Has(ctx, id) // After an error, the read that has failed stays an error.
-		return lost
+		return packs.Lost(ctx, id)
 	}
 }
 

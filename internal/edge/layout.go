@@ -162,7 +162,13 @@ func (ls *layouts) extend(ctx context.Context, id room.ID, head *feed.Head, part
 	if err != nil {
 		return layout{}, err
 	}
-	if l.movie != nil {
+	// A lost part may turn up, so a layout with a gap is not cached. It must then not grow in the memory of the one that is.
+	gapped := slices.ContainsFunc(located, func(part locatedPart) bool { return part.mix == feed.Ref{} })
+	if gapped {
+		if l, err = l.clip(0, l.parts); err != nil {
+			return layout{}, err
+		}
+	} else if l.movie != nil {
 		l.movie = new(*l.movie) // Downloads under way keep the shorter one.
 	}
 	for _, part := range located {
@@ -170,7 +176,9 @@ func (ls *layouts) extend(ctx context.Context, id room.ID, head *feed.Head, part
 			return layout{}, fmt.Errorf("part %d of room %s: %w", l.parts-1, id, err)
 		}
 	}
-	ls.known.Set(id, l)
+	if !gapped {
+		ls.known.Set(id, l)
+	}
 	return l, nil
 }
 
@@ -250,25 +258,22 @@ func locatePart(head *feed.Head, part feed.Part, read readFunc) (locatedPart, er
 
 var errGivenUp = errors.New("a recovery has gone on without the pack")
 
-// skippingLost returns a locatePart that finds nothing of a part if a recovery has given up a pack of it, and that pack cannot be read.
+// skippingLost returns a locatePart that finds nothing of a part if a recovery has given up a pack of it, and that pack is still lost.
 func skippingLost(ctx context.Context, givenUp *bucket.GivenUp) func(*feed.Head, feed.Part, readFunc) (locatedPart, error) {
 	return func(head *feed.Head, part feed.Part, read readFunc) (locatedPart, error) {
 		readOrGiveUp := func(ref feed.Ref) ([]byte, error) {
 			data, err := read(ref)
-			if err != nil && !errors.Is(err, errColdReads) && ctx.Err() == nil {
-				if lost, _ := givenUp.Has(ctx, ref.Pack); lost { // After an error of Has, the failed read stays an error.
-					return nil, errGivenUp
-				}
+			if err != nil && !errors.Is(err, errColdReads) && ctx.Err() == nil && givenUp.Lost(ctx, ref.Pack) {
+				return nil, errGivenUp
 			}
 			return data, err
 		}
 		located, err := locatePart(head, part, readOrGiveUp)
-		doubtful := false
 		if err == nil {
-			doubtful, err = givenUp.Has(ctx, located.mix.Pack)
-		}
-		if doubtful {
-			_, err = readOrGiveUp(located.mix)
+			// Without the recovery's record, only the part itself shows that it is there.
+			if doubtful, unknown := givenUp.Has(ctx, located.mix.Pack); doubtful || unknown != nil {
+				_, err = readOrGiveUp(located.mix)
+			}
 		}
 		if errors.Is(err, errGivenUp) {
 			return locatedPart{}, nil

@@ -153,3 +153,16 @@ func TestAnyClipAndRangeOfARecordingWithAnyLostPartsIsWhole(t *testing.T) {
 		})
 	}
 }
+
+func TestADownloadLosesItsGapAsSoonAsThePartIsBack(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		o.record(20)
+		lost, routes := o.giveUp(10), o.recoveredRoutes()
+		ask(routes, http.MethodGet, recordingPath+"?to=3", nil) // This layout is cached, since it ends before the gap.
+		expectFrames(o.t, ask(routes, http.MethodGet, recordingPath, nil).Body.Bytes(), media.AudioTrack, 0, 40, 10)
+		for ref, data := range lost {
+			o.saved.Store(ref, data)
+		}
+		expectMovie(o.t, ask(routes, http.MethodGet, recordingPath, nil).Body.Bytes(), 20)
+	})
+}

@@ -117,6 +117,45 @@ type Span struct {
 
 func (s Span) has(seq uint64) bool { return s.From <= seq && seq < s.To }
 
+// SpansWithout returns what is left of some spans without some packs. It leaves a merged span whole, since that stands for too many.
+func SpansWithout(spans []Span, seqs []uint64) (left []Span) {
+	seqs = slices.Sorted(slices.Values(seqs))
+	for _, s := range spans {
+		for i, _ := slices.BinarySearch(seqs, s.From); !s.Merged && i < len(seqs) && seqs[i] < s.To; i++ {
+			if s.From < seqs[i] {
+				left = append(left, Span{From: s.From, To: seqs[i]})
+			}
+			s.From = seqs[i] + 1
+		}
+		if s.From < s.To {
+			left = append(left, s)
+		}
+	}
+	return left
+}
+
+// MaxSpans bounds a writer's Missing, which is one value in the ledger.
+const MaxSpans = 1000
+
+// WithdrawMissing takes packs that have turned up out of their writer's Missing, so that they are kept like any other.
+// It leaves them if the list would grow past [MaxSpans].
+func WithdrawMissing(ctx context.Context, kv KV, writer uint64, seqs []uint64) error {
+	for {
+		e, err := read(ctx, kv, closedKey(writer))
+		if err != nil {
+			return fmt.Errorf("read the missing packs of writer %x: %w", writer, err)
+		}
+		spans, err := Decode[[]Span](e)
+		left := SpansWithout(spans, seqs)
+		if err != nil || slices.Equal(left, spans) || len(left) > MaxSpans {
+			return err
+		}
+		if res, err := kv.Do(ctx, Txn{If: []Compare{Unchanged(e.Key, e.Rev)}, Then: []Op{PutJSON(e.Key, left)}}); err != nil || res.OK {
+			return err
+		}
+	}
+}
+
 // SurelyMisses reports whether the recovery is known not to have found a pack.
 func (w Writer) SurelyMisses(seq uint64) bool {
 	return slices.ContainsFunc(w.Missing, func(s Span) bool { return !s.Merged && s.has(seq) })

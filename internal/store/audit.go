@@ -361,6 +361,11 @@ func (s *store) listPeers(ctx context.Context, packRange pack.Range) map[string]
 	return holdings
 }
 
+// holdersOf returns the stores whose holdings have a pack.
+func holdersOf(seq uint64, stores []ledger.Node, holdings map[string][]uint64) []ledger.Node {
+	return slices.DeleteFunc(slices.Clone(stores), func(s ledger.Node) bool { return !has(holdings[s.Name], seq) })
+}
+
 func (a *auditor) delete(id feed.PackID, remove func(feed.PackID) error, count interface{ Inc() }) error {
 	if err := remove(id); err != nil {
 		return err

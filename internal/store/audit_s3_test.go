@@ -321,12 +321,12 @@ func TestPacksThatTurnUpInABucketAfterARecoveryAskForAnother(t *testing.T) {
 		c.commit(1, 0, 1, "room")
 		c.commit(1, 2, 3, "room")
 		c.check(c.s3.NoteAbsent(ctx, pack.Range{Writer: 1}, []ledger.Span{{From: 1, To: 2}}))
-		givenUp := bucket.NewGivenUp(nil, c.s3)
+		c.check(ledger.CloseWriter(ctx, c.kv, ledger.Writer{ID: 1, Settled: 3}))
+		givenUp := bucket.NewGivenUp(c.kv, c.s3)
 		first, _ := givenUp.Has(ctx, feed.PackID{Writer: 1, Seq: 1})
 		if third, err := givenUp.Has(ctx, feed.PackID{Writer: 1, Seq: 3}); !first || third || err != nil {
 			t.Error("the bucket does not say which pack is recorded as absent")
 		}
-		c.check(ledger.CloseWriter(ctx, c.kv, ledger.Writer{ID: 1, Settled: 3}))
 		check := c.janitor("store").newRecoveryCheck("store")
 		if c.check(check.checkRecovery(ctx)); check.unrecovered.Load() != nil {
 			t.Fatalf("%s: a recovery is wanted too early: %v", name, *check.unrecovered.Load())

@@ -57,7 +57,7 @@ func (s *store) heldElsewhere(ctx context.Context, w ledger.Writer, packRange pa
 	seqs, err := s.List(packRange)
 	holdings, stores := s.listPeers(ctx, packRange), s.mirror.Nodes(ledger.Store)
 	for _, seq := range seqs {
-		holders := slices.DeleteFunc(slices.Clone(stores), func(other ledger.Node) bool { return !has(holdings[other.Name], seq) })
+		holders := holdersOf(seq, stores, holdings)
 		if need.MetBy(holders) || seq >= w.Settled && w.Closed {
 			continue
 		}

@@ -149,12 +149,13 @@ func roomsIn(entries []pack.Entry) (rooms []catalog.Key) {
 
 // finish discards a pack range's spent packs, and covers the others that are now free of deleted rooms.
 func (e *eraser) finish(ctx context.Context, v *rangeVisit) (err error) {
-	var spent []uint64
+	var spent, vanished []uint64
 	var clean []*packVisit
 	erased := false
 	for _, p := range v.uncovered {
 		switch erased = erased || p.erased; {
 		case errors.Is(p.err, fs.ErrNotExist):
+			vanished = append(vanished, p.id.Seq)
 		case p.err != nil:
 			err = cmp.Or(err, fmt.Errorf("look for deleted recordings in pack %s: %w", p.id, p.err))
 		case p.held: // No summary covers it, so that it is found again after a restart.
@@ -169,8 +170,20 @@ func (e *eraser) finish(ctx context.Context, v *rangeVisit) (err error) {
 	if len(spent) > 0 {
 		err = cmp.Or(e.storage.discard(ctx, v.packRange, spent), err)
 	}
+	if len(vanished) > 0 {
+		err = cmp.Or(err, e.confirmGone(ctx, v.packRange, vanished))
+	}
 	if erased && err == nil {
 		e.log.Info("erased deleted recordings", "from", v.packRange.Pack(v.packRange.First))
+	}
+	return err
+}
+
+// confirmGone returns nil if some packs that were listed, and could then not be found, are no longer listed.
+func (e *eraser) confirmGone(ctx context.Context, packRange pack.Range, seqs []uint64) error {
+	listed, err := e.storage.list(ctx, packRange)
+	if i := slices.IndexFunc(seqs, func(seq uint64) bool { return has(listed, seq) }); i >= 0 {
+		return fmt.Errorf("look for deleted recordings in pack %s: it is listed, but cannot be read", packRange.Pack(seqs[i]))
 	}
 	return err
 }

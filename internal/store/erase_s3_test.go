@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/bucket"
+	"kiteline.dev/kiteline/internal/recording/bucket/s3test"
 	"kiteline.dev/kiteline/internal/recording/catalog"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/recording/pack"
@@ -167,5 +169,30 @@ func TestAPackIsNotKeptForItsSpares(t *testing.T) {
 	c.check(c.janitor("store").eraser.erase(t.Context()))
 	if c.Objects[objectOf(1, 0)] != nil {
 		t.Error("the pack is still there")
+	}
+}
+
+func TestAPackThatIsListedAndCannotBeFoundIsNotTakenForErased(t *testing.T) {
+	c := newS3Cell(t)
+	c.commit(1, 0, 2, "deleted")
+	c.delete("deleted")
+	var hidden atomic.Bool
+	hidden.Store(true)
+	var err error
+	c.s3, err = bucket.OpenS3(c.Behind(t, func(w http.ResponseWriter, r *http.Request) {
+		if hidden.Load() && r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, objectOf(1, 1)) {
+			s3test.Refuse(w, http.StatusNotFound, "NoSuchKey")
+		} else {
+			c.ServeHTTP(w, r)
+		}
+	}))
+	c.check(err)
+	j := c.janitor("store")
+	if j.eraser.erase(t.Context()) == nil {
+		t.Error("the eraser says that it is done")
+	}
+	hidden.Store(false)
+	if c.erase(j); c.holders("deleted") > 0 {
+		t.Error("the deleted recording stays")
 	}
 }

@@ -72,7 +72,7 @@ func janitorDuties(n *node.Node, cfg Config) (duties, error) {
 		chore(auditor.baseline).onDuty(n.Name, n.Mirror, baselineEvery),
 	}
 	if n.Superblock().RecoveryGeneration > 1 { // Unlike a disk, a bucket gains packs while its stores run.
-		chores = append(chores, chore(recovered.checkRecovery).sparingly(recoveryCheckEvery))
+		chores = append(chores, recovered.thenWithdraw(chore(recovered.checkRecovery).sparingly(recoveryCheckEvery)))
 	}
 	return duties{
 		chores: chores, bucket: s3, catalog: j.eraser.catalog,

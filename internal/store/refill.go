@@ -23,7 +23,7 @@ func (a *auditor) exposed(ctx context.Context, packRange pack.Range, ids []feed.
 	self, _ := a.mirror.Node(a.name)
 	quorum := ledger.QuorumOf(stores)
 	return slices.DeleteFunc(ids, func(id feed.PackID) bool {
-		holders := slices.DeleteFunc(slices.Clone(stores), func(other ledger.Node) bool { return !has(holdings[other.Name], id.Seq) })
+		holders := holdersOf(id.Seq, stores, holdings)
 		return len(holders) >= bucket.Quorum && (quorum.MetBy(holders) || !quorum.HelpedBy(holders, self))
 	})
 }

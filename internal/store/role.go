@@ -147,7 +147,7 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 	chores = append(chores, chore(auditor.forgetVoids).every(forgetEvery))
 	s.eraser.publish(n.Metrics)
 	if n.Superblock().RecoveryGeneration > 1 {
-		chores = append(chores, chore(s.checkRecovery).untilDone())
+		chores = append(chores, s.thenWithdraw(chore(s.checkRecovery).untilDone()))
 		// This comes before the store is listed, so that it cannot be removed if it dies before that check is done.
 		for n.Disk.HoldsPacks && ledger.NoteUncompared(ctx, s.kv, s.name) != nil {
 			if !clock.Sleep(ctx, ledger.ProbeInterval) {

@@ -67,12 +67,16 @@ type recoveryCheck struct {
 
 	unrecovered atomic.Pointer[error] // What the storage holds, and the ledger lacks.
 	compared    atomic.Bool           // A check has finished.
+	// returned are the packs that the last recovery did not find, and of which the ledger lacks nothing.
+	returned map[pack.Range][]uint64
 }
 
 // recoveredPacks is a storage as a recoveryCheck sees it. A pack that is gone gives fs.ErrNotExist, and a damaged one pack.ErrDamaged.
 type recoveredPacks interface {
 	// unread returns the packs that the last recovery did not find.
 	unread(ctx context.Context) ([]feed.PackID, error)
+	// withdraw takes those of some unread packs that are durable out of the recovery's record, and returns the others.
+	withdraw(ctx context.Context, packRange pack.Range, seqs []uint64) (rest []uint64, _ error)
 	tail(ctx context.Context, id feed.PackID, size int) ([]byte, error)
 	entry(ctx context.Context, ref feed.Ref) ([]byte, error)
 }
@@ -88,6 +92,7 @@ func (s *recoveryCheck) needsRecovery() error {
 // checkRecovery is the chore.
 func (s *recoveryCheck) checkRecovery(ctx context.Context) error {
 	found := findings{rooms: map[room.ID]roomFindings{}}
+	s.returned = map[pack.Range][]uint64{}
 	ids, err := s.packs.unread(ctx)
 	for i := 0; i < len(ids) && err == nil; i++ {
 		err = cmp.Or(ctx.Err(), s.readFindings(ctx, ids[i], &found))
@@ -107,6 +112,9 @@ func (s *recoveryCheck) checkRecovery(ctx context.Context) error {
 	case err != nil:
 	case lacks == "":
 		s.unrecovered.Store(nil)
+		for _, id := range ids {
+			s.returned[pack.RangeOf(id)] = append(s.returned[pack.RangeOf(id)], id.Seq)
+		}
 	default:
 		why := fmt.Errorf("%s holds %s, which the last recovery did not find; keep it, "+
 			"and run `kiteline recover` again with every store, which ends all live rooms", s.medium, lacks)
@@ -115,6 +123,52 @@ func (s *recoveryCheck) checkRecovery(ctx context.Context) error {
 	}
 	s.compared.CompareAndSwap(false, err == nil)
 	return err
+}
+
+// thenWithdraw returns a chore that runs one of checkRecovery, and then has the packs that have returned count as kept again.
+// Otherwise no audit would miss them if they were lost a second time.
+func (s *recoveryCheck) thenWithdraw(check chore) chore {
+	return func(ctx context.Context) error {
+		if err := check(ctx); err != nil {
+			return err
+		}
+		for packRange, seqs := range s.returned {
+			rest, err := s.packs.withdraw(ctx, packRange, seqs)
+			if err != nil {
+				return err
+			}
+			if s.returned[packRange] = rest; len(rest) == 0 {
+				delete(s.returned, packRange)
+			}
+		}
+		return nil
+	}
+}
+
+// withdraw waits for the audits' second copy. A pack that was lost with its only one would keep every store unready.
+func (d *onDisk) withdraw(ctx context.Context, packRange pack.Range, seqs []uint64) (rest []uint64, _ error) {
+	writers, err := ledger.Writers(ctx, d.kv)
+	w := recoveredWriter(writers, packRange.Writer)
+	if seqs = slices.DeleteFunc(slices.Clone(seqs), func(seq uint64) bool { return !w.SurelyMisses(seq) }); len(seqs) == 0 {
+		return nil, err
+	}
+	holdings, stores := d.listPeers(ctx, packRange), d.mirror.Nodes(ledger.Store)
+	if holdings[d.name], err = d.List(packRange); err != nil {
+		return nil, err
+	}
+	var durable []uint64
+	for _, seq := range seqs {
+		if ledger.QuorumOf(stores).MetBy(holdersOf(seq, stores, holdings)) {
+			durable = append(durable, seq)
+		} else {
+			rest = append(rest, seq)
+		}
+	}
+	return rest, ledger.WithdrawMissing(ctx, d.kv, packRange.Writer, durable)
+}
+
+func (b *inBucket) withdraw(ctx context.Context, packRange pack.Range, seqs []uint64) ([]uint64, error) {
+	return nil, b.s3.WithdrawGivenUp(ctx, packRange, seqs)
 }
 
 // recoveredWriter returns a writer's record. No recovery has seen one that is not listed.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/url"
 	"path"
@@ -78,7 +77,7 @@ func dialS3(n *node.Node) (*S3, error) {
 	transport.MaxIdleConnsPerHost = MaxS3Calls
 	client, err := minio.NewCore(u.Host, &minio.Options{
 		Secure: u.Scheme == "https", Region: n.S3Region, Transport: newThrottle(transport), Creds: newCredentials(),
-		MaxRetries: 1, // our callers know better when to try again
+		MaxRetries: 1, // see repeat
 	})
 	if err != nil {
 		return nil, fmt.Errorf("--s3: %w", err)
@@ -128,9 +127,7 @@ func (s *S3) put(ctx context.Context, key string, data []byte) error {
 }
 
 func (s *S3) putWith(ctx context.Context, key string, data []byte, options minio.PutObjectOptions) error {
-	body := leasedBody{bytes.NewReader(data), func() error { return s.holdLease(ctx) }}
-	_, err := s.client.PutObject(ctx, s.bucket, key, body, int64(len(data)), "", "", options)
-	return err
+	return s.putObject(ctx, key, data, options, func() error { return s.holdLease(ctx) })
 }
 
 func putOptions(data []byte) minio.PutObjectOptions {
@@ -163,19 +160,6 @@ func (s *S3) getInsisting(ctx context.Context, key, span string) ([]byte, error)
 	return insist(ctx, s.watchdog, func(ctx context.Context) ([]byte, error) { return s.getOnce(ctx, key, span) })
 }
 
-func (s *S3) getOnce(ctx context.Context, key, span string) ([]byte, error) {
-	var options minio.GetObjectOptions
-	options.Set("Range", span)
-	body, info, _, err := s.client.GetObject(ctx, s.bucket, key, options)
-	if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	data := make([]byte, min(max(info.Size, 0), pack.MaxSize))
-	_, err = io.ReadFull(body, data)
-	return data, err
-}
-
 // List returns, in order, which of a writer's packs in [from, to) exist.
 func (s *S3) List(ctx context.Context, writer, from, to uint64) ([]uint64, error) {
 	seqs, _, err := s.list(ctx, writer, from, to)
@@ -183,25 +167,26 @@ func (s *S3) List(ctx context.Context, writer, from, to uint64) ([]uint64, error
 }
 
 func (s *S3) list(ctx context.Context, writer, from, to uint64) (seqs, fences []uint64, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
-	defer cancel()
 	options := minio.ListObjectsOptions{Prefix: s.folder(writer), Recursive: true}
 	if from > 0 {
 		options.StartAfter = s.key(feed.PackID{Writer: writer, Seq: from - 1})
 	}
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
-		if object.Err != nil {
-			return nil, nil, s.explain("list from", feed.PackID{Writer: writer, Seq: from}, object.Err)
-		}
-		if seq, err := strconv.ParseUint(path.Base(object.Key), 10, 64); err == nil && seq >= to {
-			break
-		} else if err == nil && object.Size > 0 {
+	err := s.listObjects(ctx, options, func(object minio.ObjectInfo) bool {
+		switch seq, err := strconv.ParseUint(path.Base(object.Key), 10, 64); {
+		case err != nil:
+		case seq >= to:
+			return false
+		case object.Size > 0:
 			seqs = append(seqs, seq)
-		} else if err == nil {
+		default:
 			fences = append(fences, seq)
 		}
+		return true
+	})
+	if err != nil {
+		return nil, nil, s.explain("list from", feed.PackID{Writer: writer, Seq: from}, err)
 	}
-	return seqs, fences, ctx.Err()
+	return seqs, fences, nil
 }
 
 // Ranges returns the pack ranges that hold any pack, at the cost of one request for each.
@@ -225,18 +210,27 @@ func (s *S3) Ranges(ctx context.Context) (packRanges []pack.Range, _ error) {
 
 // Writers lists those that have packs in the bucket.
 func (s *S3) Writers(ctx context.Context) (writers []uint64, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
-	defer cancel()
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.root()}) {
-		if object.Err != nil {
-			return nil, fmt.Errorf("list the S3 bucket %s: %w", s.bucket, object.Err)
-		}
+	err := s.listObjects(ctx, minio.ListObjectsOptions{Prefix: s.root()}, func(object minio.ObjectInfo) bool {
 		var writer uint64
 		if _, err := fmt.Sscanf(strings.TrimPrefix(object.Key, s.root()), "%x/", &writer); err == nil {
 			writers = append(writers, writer)
 		}
+		return true
+	})
+	if err != nil {
+		return nil, fmt.Errorf("list the S3 bucket %s: %w", s.bucket, err)
 	}
-	return slices.Compact(writers), ctx.Err()
+	slices.Sort(writers)
+	return slices.Compact(writers), nil
+}
+
+// keys returns the keys that have a prefix.
+func (s *S3) keys(ctx context.Context, prefix string) (keys []string, _ error) {
+	err := s.listObjects(ctx, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}, func(object minio.ObjectInfo) bool {
+		keys = append(keys, object.Key)
+		return true
+	})
+	return keys, err
 }
 
 func (s *S3) root() string {
@@ -247,32 +241,28 @@ func (s *S3) root() string {
 }
 
 // keyAfter returns the first key with a prefix that sorts after another, or "".
-func (s *S3) keyAfter(ctx context.Context, prefix, after string) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
-	defer cancel()
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{
-		Prefix: prefix, StartAfter: after, Recursive: true, MaxKeys: 1,
-	}) {
-		if object.Err != nil {
-			return "", fmt.Errorf("list the S3 bucket %s: %w", s.bucket, object.Err)
-		}
-		return object.Key, nil
+func (s *S3) keyAfter(ctx context.Context, prefix, after string) (key string, _ error) {
+	options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, Recursive: true, MaxKeys: 1}
+	err := s.listObjects(ctx, options, func(object minio.ObjectInfo) bool {
+		key = object.Key
+		return false
+	})
+	if err != nil {
+		return "", fmt.Errorf("list the S3 bucket %s: %w", s.bucket, err)
 	}
-	return "", ctx.Err()
+	return key, nil
 }
 
 // Delete removes a pack, if it exists.
 func (s *S3) Delete(ctx context.Context, id feed.PackID) error {
-	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
-	defer cancel()
-	return s.explain("delete", id, s.client.RemoveObject(ctx, s.bucket, s.key(id), minio.RemoveObjectOptions{}))
+	return s.explain("delete", id, s.remove(ctx, s.key(id)))
 }
 
 func (s *S3) explain(verb string, id feed.PackID, err error) error {
 	if err == nil {
 		return nil
 	}
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	if says(err, minio.NoSuchKey) {
 		err = fs.ErrNotExist
 	}
 	return fmt.Errorf("%s pack %s in the S3 bucket %s: %w", verb, id, s.bucket, err)

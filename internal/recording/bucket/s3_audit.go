@@ -11,6 +11,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/minio/minio-go/v7"
 
@@ -20,7 +21,8 @@ import (
 )
 
 // A pack that the ledger keeps is deleted once all of its rooms are. It is first recorded as absent, so that an audit can
-// tell it from one that is lost. A record lists some packs of one pack range, and never changes, so writers need not take turns.
+// tell it from one that is lost. A record lists some packs of one pack range, and is named after them, so writers need not take turns.
+// Each recovery also writes, under a fixed name, which packs of a range it has not found. A pack that turns up is taken out of that record.
 
 // absences is the prefix of a pack range's records.
 func (s *S3) absences(packRange pack.Range) string {
@@ -29,6 +31,9 @@ func (s *S3) absences(packRange pack.Range) string {
 
 // voidInfix marks the records of packs that are absent because they are void. A recovery takes those for gone even if they are still there.
 const voidInfix = "void-"
+
+// givenUpKey names the last recovery's record of a pack range.
+func (s *S3) givenUpKey(packRange pack.Range) string { return s.absences(packRange) + "recovery" }
 
 // SpansOf sorts some packs, and returns their runs in each pack range.
 func SpansOf(ids []feed.PackID) map[pack.Range][]ledger.Span {
@@ -49,6 +54,39 @@ func (s *S3) NoteAbsent(ctx context.Context, packRange pack.Range, spans []ledge
 	return s.note(ctx, packRange, "", spans)
 }
 
+// NoteGivenUp records which packs of a pack range a recovery has not found, in place of what any earlier one has recorded.
+func (s *S3) NoteGivenUp(ctx context.Context, packRange pack.Range, spans []ledger.Span) error {
+	return s.saveRecord(ctx, packRange, s.givenUpKey(packRange), spans)
+}
+
+// WithdrawGivenUp takes packs that have turned up out of the last recovery's record, so that they are audited like any other.
+// A pack that is being erased stays excused, by the record of whoever erases it.
+func (s *S3) WithdrawGivenUp(ctx context.Context, packRange pack.Range, seqs []uint64) error {
+	return s.withdraw(ctx, packRange, s.givenUpKey(packRange), seqs)
+}
+
+// WithdrawAbsent takes packs out of every record of their range that is not of void packs. No store may be erasing them.
+func (s *S3) WithdrawAbsent(ctx context.Context, packRange pack.Range, seqs []uint64) error {
+	keys, err := s.keys(ctx, s.absences(packRange))
+	for _, key := range keys {
+		if err == nil && !strings.HasPrefix(key, s.absences(packRange)+voidInfix) {
+			err = s.withdraw(ctx, packRange, key, seqs)
+		}
+	}
+	return err
+}
+
+func (s *S3) withdraw(ctx context.Context, packRange pack.Range, key string, seqs []uint64) error {
+	var spans []ledger.Span
+	if err := s.getJSON(ctx, key, &spans); err != nil && !says(err, minio.NoSuchKey) {
+		return s.explainRecords(packRange, err)
+	}
+	if left := ledger.SpansWithout(spans, seqs); !slices.Equal(left, spans) {
+		return s.saveRecord(ctx, packRange, key, left)
+	}
+	return nil
+}
+
 // NoteVoid records that some of a writer's packs are void, and about to be deleted.
 func (s *S3) NoteVoid(ctx context.Context, writer uint64, seqs []uint64) error {
 	var ids []feed.PackID
@@ -64,11 +102,15 @@ func (s *S3) NoteVoid(ctx context.Context, writer uint64, seqs []uint64) error {
 }
 
 func (s *S3) note(ctx context.Context, packRange pack.Range, infix string, spans []ledger.Span) error {
+	data, _ := json.Marshal(spans) // Numbers always encode.
+	return s.saveRecord(ctx, packRange, fmt.Sprintf("%s%s%.16x", s.absences(packRange), infix, sha256.Sum256(data)), spans)
+}
+
+func (s *S3) saveRecord(ctx context.Context, packRange pack.Range, key string, spans []ledger.Span) error {
 	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
 	defer cancel()
 	data, _ := json.Marshal(spans) // Numbers always encode.
-	key := fmt.Sprintf("%s%s%.16x", s.absences(packRange), infix, sha256.Sum256(data))
-	return s.explain("record the absence of", packRange.Pack(spans[0].From), s.put(ctx, key, data))
+	return s.explain("record the absences from", packRange.Pack(packRange.First), s.put(ctx, key, data))
 }
 
 // Voids returns the packs of a pack range that are recorded as void.
@@ -135,22 +177,32 @@ func (s *S3) withoutAbsent(ctx context.Context, packRange pack.Range, seqs []uin
 }
 
 func (s *S3) noted(ctx context.Context, packRange pack.Range, infix string) (all []ledger.Span, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
-	defer cancel()
-	for object := range s.client.ListObjectsIter(ctx, s.bucket,
-		minio.ListObjectsOptions{Prefix: s.absences(packRange) + infix, Recursive: true}) {
+	keys, err := s.keys(ctx, s.absences(packRange)+infix)
+	for i := 0; i < len(keys) && err == nil; i++ {
 		var spans []ledger.Span
-		err := object.Err
-		if err == nil {
-			err = s.getJSON(ctx, object.Key, &spans)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("read which packs from %s on are absent from the S3 bucket %s: %w",
-				packRange.Pack(packRange.First), s.bucket, err)
-		}
+		err = s.getJSON(ctx, keys[i], &spans)
 		all = append(all, spans...)
 	}
-	return all, ctx.Err()
+	if err != nil {
+		return nil, s.explainRecords(packRange, err)
+	}
+	return all, nil
+}
+
+// givenUp returns the packs of a closed writer's pack range that the last recovery did not find. It needs only the right to get.
+// A recovery of format 9 named its records as an eraser does, so those are listed.
+func (s *S3) givenUp(ctx context.Context, packRange pack.Range) (spans []ledger.Span, _ error) {
+	err := s.getJSON(ctx, s.givenUpKey(packRange), &spans)
+	if says(err, minio.NoSuchKey) {
+		return s.noted(ctx, packRange, "")
+	} else if err != nil {
+		return nil, s.explainRecords(packRange, err)
+	}
+	return spans, nil
+}
+
+func (s *S3) explainRecords(packRange pack.Range, err error) error {
+	return fmt.Errorf("read which packs from %s on are absent from the S3 bucket %s: %w", packRange.Pack(packRange.First), s.bucket, err)
 }
 
 // Unexpected returns the packs that the bucket holds of a closed writer, although they follow its last or are recorded as absent.

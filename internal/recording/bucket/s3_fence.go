@@ -130,19 +130,18 @@ func (ws *windows) closeBefore(current feed.PackID) {
 }
 
 func (ws *windows) remove(w *window) {
-	ctx, cancel := context.WithTimeout(context.Background(), s3Timeout)
-	defer cancel()
-	_ = ws.s3.client.RemoveObject(ctx, ws.s3.bucket, w.key, minio.RemoveObjectOptions{}) // One that stays costs a recovery a listing.
+	_ = ws.s3.remove(context.Background(), w.key) // One that stays costs a recovery a listing.
 }
 
 // putIfFree puts an object unless its name is taken.
 func (s *S3) putIfFree(ctx context.Context, key string, data []byte) (taken bool, _ error) {
 	options := putOptions(data)
 	options.SetMatchETagExcept("*")
-	switch err := s.putWith(ctx, key, data, options); minio.ToErrorResponse(err).StatusCode {
-	case http.StatusPreconditionFailed:
+	err := s.putWith(ctx, key, data, options)
+	switch answer := minio.ToErrorResponse(err); {
+	case answer.StatusCode == http.StatusPreconditionFailed:
 		return true, nil
-	case http.StatusNotImplemented:
+	case answer.StatusCode == http.StatusNotImplemented, answer.Code == minio.NotImplemented: // Some services say so with a 400.
 		return false, ErrNoConditions
 	default:
 		return false, err
@@ -169,15 +168,12 @@ func (s *S3) putUnlessFenced(ctx context.Context, id feed.PackID, data []byte) e
 // Fence takes the free names in all open windows, and returns the packs that have the others.
 // The ledger must have been halted, so that the writers use no further window.
 func (s *S3) Fence(ctx context.Context) (stored []feed.PackID, _ error) {
-	var keys []string
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.windowPrefix(), Recursive: true}) {
-		if object.Err != nil {
-			return nil, fmt.Errorf("list the open windows in the S3 bucket %s: %w", s.bucket, object.Err)
-		}
-		keys = append(keys, object.Key)
+	keys, err := s.keys(ctx, s.windowPrefix())
+	if err != nil {
+		return nil, fmt.Errorf("list the open windows in the S3 bucket %s: %w", s.bucket, err)
 	}
 	if len(keys) == 0 {
-		return nil, ctx.Err()
+		return nil, nil
 	}
 	if err := s.checkConditions(ctx); err != nil {
 		return nil, err
@@ -200,7 +196,7 @@ func (s *S3) Fence(ctx context.Context) (stored []feed.PackID, _ error) {
 			return err
 		})
 	}
-	err := group.Wait()
+	err = group.Wait()
 	return stored, err
 }
 

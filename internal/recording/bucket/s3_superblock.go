@@ -1,7 +1,6 @@
 package bucket
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -31,8 +30,7 @@ func (s *S3) SaveSuperblock(ctx context.Context, owner string, superblock ledger
 	superblock.HoldsLog = false // A bucket holds none, whichever node writes it.
 	data, err := json.Marshal(superblock)
 	if err == nil {
-		_, err = s.client.PutObject(ctx, s.bucket, s.superblockKey(owner),
-			bytes.NewReader(data), int64(len(data)), "", "", minio.PutObjectOptions{})
+		err = s.putObject(ctx, s.superblockKey(owner), data, putOptions(data), ctx.Err)
 	}
 	if err != nil {
 		return fmt.Errorf("save the superblock of the S3 bucket %s: %w", s.bucket, err)
@@ -59,19 +57,20 @@ func (s *S3) Superblock(ctx context.Context) (ledger.Superblock, error) { return
 
 func (s *S3) superblock(ctx context.Context, owner string) (superblock ledger.Superblock, err error) {
 	err = s.getJSON(ctx, s.superblockKey(owner), &superblock)
-	if err != nil && minio.ToErrorResponse(err).Code != minio.NoSuchKey {
+	if err != nil && !says(err, minio.NoSuchKey) {
 		return ledger.Superblock{}, fmt.Errorf("read the superblock of the S3 bucket %s: %w", s.bucket, err)
 	}
 	return superblock, nil
 }
 
 func (s *S3) getJSON(ctx context.Context, key string, v any) error {
-	body, _, _, err := s.client.GetObject(ctx, s.bucket, key, minio.GetObjectOptions{})
+	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
+	defer cancel()
+	data, err := s.getOnce(ctx, key, "")
 	if err != nil {
 		return err
 	}
-	defer body.Close()
-	return json.NewDecoder(body).Decode(v)
+	return json.Unmarshal(data, v)
 }
 
 // OpenSuperblocks returns the way to the superblocks of the bucket that a node's flags name.

@@ -33,9 +33,22 @@ func (inv *inventory) cachedReader(ctx context.Context) func(feed.Ref) ([]byte, 
 	return func(ref feed.Ref) ([]byte, error) {
 		if reads[ref] == nil {
 			reads[ref] = sync.OnceValues(func() ([]byte, error) { return inv.read(ctx, ref) })
+			inv.expect(ref.Pack)
 		}
 		return reads[ref]()
 	}
+}
+
+// expect reports whether a store holds a pack that a recording points into. If none does, the pack is listed as missing, even if it
+// follows the last that was found of its writer, as before a change of mixer. Downloads go on only past the packs that are listed.
+func (inv *inventory) expect(id feed.PackID) bool {
+	if inv.holds(id) {
+		return true
+	}
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	inv.lostReach[id.Writer] = max(inv.lostReach[id.Writer], id.Seq+1)
+	return false
 }
 
 // countLost counts the parts that a recording's index points to, and that no store holds. Looking for each part's number in the packs
@@ -48,7 +61,7 @@ func (inv *inventory) countLost(ctx context.Context, r *recording) error {
 			r.lostParts, r.unindexed = r.lostParts+1, append(r.unindexed, part)
 		case err != nil:
 			return fmt.Errorf("read the index of room %s: %w", r.room, err)
-		case !inv.holds(ref.Pack):
+		case !inv.expect(ref.Pack):
 			r.lostParts++
 		case labelled.Bit(int(part)) == 0:
 			if err := inv.examineUnlabelled(ctx, r, ref); err != nil {
@@ -149,7 +162,7 @@ func (inv *inventory) addDetours(ctx context.Context, r *recording, checkpoints 
 			r.head.Detours = append(r.head.Detours, detour)
 			last = &r.head.Detours[len(r.head.Detours)-1]
 		}
-		if ref, _ := detour.Locate(part, read); inv.holds(ref.Pack) {
+		if ref, _ := detour.Locate(part, read); inv.expect(ref.Pack) {
 			r.lostParts--
 		}
 	}

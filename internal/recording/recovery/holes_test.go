@@ -9,6 +9,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/recording/bucket"
 	"kiteline.dev/kiteline/internal/recording/catalog"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/recording/pack"
@@ -167,5 +168,47 @@ func TestALostSectionIsTakenFromAnotherShowAndOutlastsIt(t *testing.T) {
 	recoverCell()
 	if c.lose(feed.PackID{Writer: 2}, 3); c.sections("show") != "^|" {
 		t.Errorf("the show has the sections %q", c.sections("show"))
+	}
+}
+
+func TestTheLostLastPacksOfAMixerThatWasReplacedAreGivenUp(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	c.publish("show", "abc")
+	c.publisher = publish.New(2)
+	c.publisher.Claim(ledger.Bid{Room: "show", Epoch: 2}, []byte("^"))
+	c.settle()
+	c.publish("show", "de.")
+	last := feed.PackID{Writer: 1, Seq: 2}
+	c.lose(last, 3)
+	c.replaceLedger(memory.New())
+	r := c.recovery()
+	r.force = true
+	check(r.run(t.Context()))
+	if !must(bucket.NewGivenUp(c.kv, c).Has(t.Context(), last)) {
+		t.Error("the pack is not given up, so no download gets past it")
+	}
+}
+
+func TestARecoveryThatFindsAPackWithdrawsEveryRecordOfItsAbsence(t *testing.T) {
+	c, server, _ := unsavedOnS3(t)
+	ctx, s3, id := t.Context(), c.sources[0].(s3Source), feed.PackID{Writer: 1}
+	const name = "0000000000000001/00000000000000000000"
+	whole := server.Objects[name]
+	for _, held := range []bool{false, true} {
+		if delete(server.Objects, name); held {
+			server.Objects[name] = whole
+			check(s3.NoteAbsent(ctx, pack.RangeOf(id), []ledger.Span{{To: 1}})) // A recovery of format 9 has left this.
+		}
+		c.replaceLedger(memory.New())
+		r := c.recovery()
+		r.force = true
+		check(r.run(ctx))
+		c.superblock.Identity = r.rebuilt
+		delete(server.Objects, name)
+		lacks := must(s3.Lacks(ctx, c.kv, pack.RangeOf(id)))
+		if givenUp := must(bucket.NewGivenUp(c.kv, s3.S3).Has(ctx, id)); givenUp == held || slices.Contains(lacks, id) != held {
+			t.Errorf("the recovery found the pack: %v; it is given up: %v; an audit misses %v", held, givenUp, lacks)
+		}
 	}
 }

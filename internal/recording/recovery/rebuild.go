@@ -183,13 +183,16 @@ func (r *recovery) closeWriters(ctx context.Context, inv *inventory) error {
 	for _, w := range r.remains.Writers {
 		inv.writer(w.ID, w.Reach())
 	}
+	for writer, reach := range inv.lostReach {
+		inv.writer(writer, reach)
+	}
 	for _, w := range inv.writers {
 		if s3, ok := r.sources[0].(s3Source); ok {
-			if err := r.noteAbsent(ctx, s3, w); err != nil {
+			if err := r.noteAbsent(ctx, inv, s3, w); err != nil {
 				return err
 			}
 			w.Missing = nil // In S3 they may be absent by the million, and only stores with disks look for them.
-		} else if n := len(w.Missing); n > maxSpans {
+		} else if n := len(w.Missing); n > ledger.MaxSpans {
 			// A pack that is listed in vain is kept and copied all the same.
 			w.Missing = []ledger.Span{{From: w.Missing[0].From, To: w.Missing[n-1].To, Merged: true}}
 		}
@@ -201,8 +204,12 @@ func (r *recovery) closeWriters(ctx context.Context, inv *inventory) error {
 }
 
 // noteAbsent records in the bucket which of a writer's packs it does not hold, so that no audit wants them.
-func (r *recovery) noteAbsent(ctx context.Context, s3 s3Source, w *ledger.Writer) error {
+// Every pack range gets a record, so that an edge need not look for one.
+func (r *recovery) noteAbsent(ctx context.Context, inv *inventory, s3 s3Source, w *ledger.Writer) error {
 	packRanges := map[pack.Range][]ledger.Span{}
+	for first := uint64(0); first < w.Settled; first += pack.RangeSize {
+		packRanges[pack.Range{Writer: w.ID, First: first}] = nil
+	}
 	for _, s := range w.Missing {
 		for s.From < s.To {
 			packRange := pack.RangeOf(feed.PackID{Writer: w.ID, Seq: s.From})
@@ -210,7 +217,36 @@ func (r *recovery) noteAbsent(ctx context.Context, s3 s3Source, w *ledger.Writer
 			packRanges[packRange], s.From = append(packRanges[packRange], ledger.Span{From: s.From, To: end}), end
 		}
 	}
-	return inParallel(ctx, slices.Collect(maps.Keys(packRanges)), func(ctx context.Context, packRange pack.Range) error {
-		return r.write(ctx, func(ctx context.Context) error { return s3.NoteAbsent(ctx, packRange, packRanges[packRange]) })
+	err := inParallel(ctx, slices.Collect(maps.Keys(packRanges)), func(ctx context.Context, packRange pack.Range) error {
+		return r.write(ctx, func(ctx context.Context) error { return s3.NoteGivenUp(ctx, packRange, packRanges[packRange]) })
 	})
+	if err != nil {
+		return err
+	}
+	return inv.withdrawAbsent(ctx, s3, w)
+}
+
+// withdrawAbsent takes those of a writer's packs that some recording needs out of all older records of absence.
+// A pack that has only deleted rooms stays in them, since a store's DELETE may be on its way.
+func (inv *inventory) withdrawAbsent(ctx context.Context, s3 s3Source, w *ledger.Writer) error {
+	ids, err := s3.Unexpected(ctx, *w)
+	if err != nil {
+		return err
+	}
+	needed := map[pack.Range][]uint64{}
+	for _, id := range slices.DeleteFunc(ids, func(id feed.PackID) bool { return !inv.holds(id) }) {
+		entries, err := inv.table(ctx, id)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(entries, func(e pack.Entry) bool { return e.Room != "" && !inv.deleted[catalog.KeyOf(e.Room)] }) {
+			needed[pack.RangeOf(id)] = append(needed[pack.RangeOf(id)], id.Seq)
+		}
+	}
+	for packRange, seqs := range needed {
+		if err := s3.WithdrawAbsent(ctx, packRange, seqs); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -34,8 +34,6 @@ const (
 	progressInterval = 2 * time.Second
 	// maxListed bounds each list of rooms or packs in the report.
 	maxListed = 20
-	// maxSpans bounds a writer's list of missing packs, which is one value in the ledger.
-	maxSpans = 1000
 )
 
 // A recovery is one run of the command.

@@ -45,6 +45,8 @@ type inventory struct {
 	unsentEnds, namings []pack.Entry              // of those kinds
 	writers             map[uint64]*ledger.Writer // with Settled and Missing as far as the scan has come
 	packs               int
+	// lostReach has, for each writer, one past its last pack that a recording points into and that no store holds.
+	lostReach map[uint64]uint64
 	// sections has some copies of each initialization section.
 	sections map[sectionID][]feed.Ref
 	// uptime is the longest that was saved.
@@ -76,7 +78,8 @@ type roomTraces struct {
 func newInventory(sources []source) *inventory {
 	return &inventory{
 		sources: sources, rooms: map[room.ID]*roomTraces{}, deleted: map[catalog.Key]bool{}, writers: map[uint64]*ledger.Writer{},
-		unreadable: map[feed.PackID]bool{}, void: map[feed.PackID]bool{}, sections: map[sectionID][]feed.Ref{},
+		unreadable: map[feed.PackID]bool{}, void: map[feed.PackID]bool{},
+		sections: map[sectionID][]feed.Ref{}, lostReach: map[uint64]uint64{},
 	}
 }
 

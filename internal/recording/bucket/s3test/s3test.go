@@ -52,6 +52,20 @@ func (s *Server) Node() *node.Node {
 	return &node.Node{Flags: node.Flags{S3: s.url, S3Region: "here"}, Metrics: prometheus.NewRegistry()}
 }
 
+// Behind returns a node that reaches the bucket through a gateway, which may answer itself or call the server.
+func (s *Server) Behind(t testing.TB, gateway http.HandlerFunc) *node.Node {
+	front, n := httptest.NewServer(gateway), s.Node()
+	t.Cleanup(front.Close)
+	n.S3 = front.URL + "/feeds"
+	return n
+}
+
+// Refuse answers with one of S3's errors.
+func Refuse(w http.ResponseWriter, status int, code string) {
+	w.WriteHeader(status)
+	fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+}
+
 // Locked calls do between two requests.
 func (s *Server) Locked(do func()) {
 	s.mu.Lock()
@@ -102,8 +116,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case found:
 		http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(data))
 	default:
-		w.WriteHeader(http.StatusNotFound)
-		fmt.Fprint(w, "<Error><Code>NoSuchKey</Code></Error>")
+		Refuse(w, http.StatusNotFound, "NoSuchKey")
 	}
 }
 

@@ -1,0 +1,71 @@
+package store
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/bucket"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
+)
+
+func TestAPackThatHasReturnedToTheBucketIsNeitherAGapNorGivenUp(t *testing.T) {
+	c, ctx, id := newS3Cell(t), t.Context(), feed.PackID{Writer: 1, Seq: 1}
+	c.commit(1, 0, 3, "room")
+	c.check(ledger.CloseWriter(ctx, c.kv, ledger.Writer{ID: 1, Settled: 3}))
+	c.check(c.s3.NoteGivenUp(ctx, pack.RangeOf(id), []ledger.Span{{From: 1, To: 2}}))
+	whole, lose := c.Objects[objectOf(1, 1)], func() { delete(c.Objects, objectOf(1, 1)) }
+	c.Locked(lose)
+	if c.wantLacking(c.auditor(), 1, 0); !bucket.NewGivenUp(c.kv, c.s3).Lost(ctx, id) {
+		t.Fatal("the pack is not lost")
+	}
+
+	c.Locked(func() {
+		c.Objects[objectOf(1, 1)] = whole
+		c.Before = func(_, key string) int { return map[string]int{objectOf(1, 1): http.StatusForbidden}[key] }
+	})
+	if bucket.NewGivenUp(c.kv, c.s3).Lost(ctx, id) {
+		t.Error("a read that fails makes a gap of a pack that is back")
+	}
+	c.Locked(func() { c.Before = nil })
+	check := c.janitor("store").newRecoveryCheck("store")
+	c.check(check.thenWithdraw(check.checkRecovery)(ctx))
+	c.Locked(lose)
+	c.wantLacking(c.auditor(), 1, 1)
+}
+
+func TestAPackThatHasReturnedWithItsStoreIsNeitherAGapNorGivenUp(t *testing.T) {
+	c, ctx := newCell(t, 3), t.Context()
+	c.save(1)
+	c.converge(three)
+	id, returning := c.refs[0].Pack, c.stores[0].dir
+	wipeAll := func() {
+		for i := range c.stores {
+			c.start(i, t.TempDir(), Config{})
+		}
+	}
+	wipeAll()
+	c.must(ledger.CloseWriter(ctx, c.kv, ledger.Writer{ID: writer, Settled: 1, Missing: []ledger.Span{{To: 1}}}))
+	if !bucket.NewGivenUp(c.kv, c.client).Lost(ctx, id) {
+		t.Fatal("the pack is not lost")
+	}
+
+	c.start(0, returning, Config{})
+	if bucket.NewGivenUp(c.kv, c.client).Lost(ctx, id) {
+		t.Error("a read that fails would make a gap of a pack that is back")
+	}
+	withdraw := c.stores[0].thenWithdraw(chore(c.stores[0].checkRecovery).untilDone())
+	c.must(withdraw(ctx))
+	if givenUp, _ := bucket.NewGivenUp(c.kv, c.client).Has(ctx, id); !givenUp {
+		t.Error("the pack counts as kept while it is on one disk")
+	}
+	c.converge(three)
+	c.must(withdraw(ctx))
+	wipeAll()
+	if _ = c.stores[1].auditor.audit(ctx); testutil.ToFloat64(c.stores[1].metrics.wanting) != 1 {
+		t.Error("the pack is lost a second time, and no store misses it")
+	}
+}
