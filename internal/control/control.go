@@ -129,6 +129,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	n.Webhook, n.Peers = config.Webhook != "", config.Peer
 	registrar := catalog.NewRegistrar(n.Ledger, saved.Write)
 	s.register, s.registerAccess = registrar.Register, registrar.RegisterAccess
+	s.registerUnsent = registrar.RegisterUnsent
 	s.storesLacking = func() error { return bucket.Lacking(n, saved, bucket.Quorum) }
 	s.cells = federation.New(federation.Config{
 		Name: config.Cell, Peers: config.Peer, Addr: n.Addr(), Ledger: n.Ledger, Mirror: n.Mirror, Clock: n.Clock, HTTP: n.Mesh.Multiplexed,
@@ -210,6 +211,7 @@ type server struct {
 	uploads        *uploads
 	register       func(context.Context, room.ID, *feed.Head) error // See [catalog.Registrar].
 	registerAccess func(context.Context, room.ID, room.Participants) error
+	registerUnsent func(context.Context, room.ID, catalog.Unsent) error
 	upgrading      atomic.Bool // The ledger has an older format. See upgrade.go.
 	sawOlderNode   atomic.Bool // The list of nodes has had one since awaitUpgrade last looked.
 	ledgerFormat   func() int
@@ -261,6 +263,7 @@ func newServer(
 	s.lastCatalog.Store(new(ledger.Catalog))
 	s.register = func(context.Context, room.ID, *feed.Head) error { return nil }
 	s.registerAccess = func(context.Context, room.ID, room.Participants) error { return nil }
+	s.registerUnsent = func(context.Context, room.ID, catalog.Unsent) error { return nil }
 	s.ledgerFormat = func() int { return format.Rolling }
 	s.storesLacking = func() error { return nil }
 	s.memberList = func() ledger.Members { return ledger.Members{} }

@@ -92,6 +92,7 @@ func (s *server) isFirst() bool {
 func (s *server) callWebhook(ctx context.Context) {
 	w := s.newWebhook()
 	go w.tellOfProblems(ctx)
+	go s.saveUnsent(ctx)
 	changes := s.mirror.Subscribe()
 	defer changes.Close()
 	for tick := time.Tick(deliveryInterval); ; {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/wire/api"
 	"kiteline.dev/kiteline/internal/wire/token"
@@ -63,9 +64,9 @@ func TestEventsThatWereNotQueuedCostNoneThatWere(t *testing.T) {
 
 func TestAHangingPostDelaysNoOtherRoomsEndAfterARecovery(t *testing.T) {
 	t.Parallel()
-	ids := make([]room.ID, ledger.RoomsPerTxn+20)
-	for i := range ids {
-		ids[i] = room.ID(fmt.Sprint("room-", i))
+	ids := map[room.ID]feed.Ref{}
+	for i := range ledger.RoomsPerTxn + 20 {
+		ids[room.ID(fmt.Sprint("room-", i))] = feed.Ref{}
 	}
 	var first sync.Once
 	accepted := make(chan struct{}, len(ids))

@@ -38,8 +38,8 @@ func (c checkpoint) packAs(kind pack.Kind, b *pack.Builder) {
 	b.Add(pack.Label{Room: c.room, Kind: kind, Part: c.head.Next}, c.head.Encode())
 }
 
-// packAirNews adds what the room's air log has gained since its last pack. So the packs of a feed say who was on air
-// up to its last part, and late media can still be judged when the ledger is lost.
+// packAirNews adds what the room's air log has gained since its last pack. So the packs of a feed say who was on air, and under
+// which name, up to its last part, and late media can still be judged when the ledger is lost.
 func (f *feedState) packAirNews(b *pack.Builder) {
 	version := f.seats.Version
 	if f.packed > 0 {
@@ -52,6 +52,11 @@ func (f *feedState) packAirNews(b *pack.Builder) {
 	if version == f.seats.Version {
 		if news = f.seats.AirNews(f.airPacked); f.head.Private {
 			news.Merge(f.seats.BanNewsAfter(f.airPacked))
+		}
+		for _, seat := range f.seats.Seat {
+			if seat.Name != "" && seat.Name != seat.User.Name {
+				news.Merge(room.Participants{Names: map[room.Speaker]string{seat.Speaker: seat.Name}})
+			}
 		}
 		f.airPacked = version
 	}

@@ -21,7 +21,8 @@ const (
 )
 
 // A Registrar saves the empty head of each new room in the stores, so that a recovery knows
-// a room whose mixer has saved nothing yet. It does the same for new hosts and bans. It is safe for concurrent use.
+// a room whose mixer has saved nothing yet. It does the same for new hosts, bans and unsent events.
+// It is safe for concurrent use.
 type Registrar struct {
 	kv       ledger.KV
 	write    func(context.Context, pack.Pack) error
@@ -60,7 +61,7 @@ func (r *Registrar) RegisterAccess(ctx context.Context, id room.ID, access room.
 // add returns once an entry is durable.
 func (r *Registrar) add(ctx context.Context, label pack.Label, data []byte) error {
 	r.mu.Lock()
-	if r.filling == nil || r.filling.rooms == recordsPerPack {
+	if r.filling == nil || r.filling.rooms == recordsPerPack || r.filling.builder.Size() > pack.MaxSize/4 {
 		g := &registration{builder: pack.NewBuilder(r.next), done: make(chan struct{})}
 		r.filling, r.next.Seq = g, r.next.Seq+1
 		time.AfterFunc(ledger.BatchInterval-time.Since(r.sealed), func() {

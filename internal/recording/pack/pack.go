@@ -54,6 +54,7 @@ const (
 	Image       // one that was uploaded for a room's layouts
 	Uptime      // the cell's uptime and the catalog that it covers, as JSON; it is no room's
 	Directory   // where the proposals of a commit log's rooms are; it is no room's
+	Unsent      // what the webhook is owed of a room, as JSON
 )
 
 // Late stands for the number of the part in the labels of an addendum, which belongs to none.

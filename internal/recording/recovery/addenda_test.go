@@ -111,3 +111,21 @@ func TestALiveRoomsTrackKeepsItsUserThroughARecovery(t *testing.T) {
 		t.Errorf("the user is %+v", air.UserOf(room.Host))
 	}
 }
+
+func TestASpeakerKeepsTheirLastNameThroughARecovery(t *testing.T) {
+	c, seats := newCell(t), room.Seats{}
+	c.publish("live", "")
+	for i, name := range []string{"Ada", "Bea", "Cy", "Di", "Eve", ""} {
+		seats.Version++
+		if seats.Seat[1] = (room.Seat{Speaker: 2, Since: 1, Name: name}); name == "" {
+			seats.Seat[1] = room.Seat{}
+		}
+		c.publisher.Seat("live", seats, int64(i+1))
+		c.publish("live", "a")
+	}
+	c.replaceLedger(memory.New())
+	check(c.recovery().run(t.Context()))
+	if name := c.airLogOf("live").Names[2]; name != "Eve" {
+		t.Errorf("the guest who has left is called %q", name)
+	}
+}

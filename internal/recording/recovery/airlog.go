@@ -1,9 +1,11 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/recording/catalog"
 	"kiteline.dev/kiteline/internal/recording/feed"
@@ -18,6 +20,7 @@ import (
 // those seats. So whoever the latest news has on air was so until the last part began. Nothing shows that of any later time.
 func (inv *inventory) rebuildAirLog(ctx context.Context, r *recording, entries []pack.Entry) error {
 	complete, version := r.lostParts == 0, uint64(0)
+	slices.SortStableFunc(entries, func(a, b pack.Entry) int { return cmp.Compare(a.Part, b.Part) }) // A speaker keeps their last name.
 	for _, e := range entries {
 		var news room.AirLog
 		text, err := inv.read(ctx, e.Ref)

@@ -21,7 +21,7 @@ import (
 
 // These steps write what a recovery has found to the stores and the ledger.
 
-// writeCatalog saves the air logs, the replaced initialization sections and a new catalog in packs of a new writer, and returns its root.
+// writeCatalog saves a new catalog, and all else that the recovery has put together, in packs of a new writer. It returns the root.
 func (r *recovery) writeCatalog(ctx context.Context, inv *inventory, recordings []*recording, generation uint64) (feed.Ref, error) {
 	w := inv.writer(rand.Uint64(), 0)
 	save := func(ctx context.Context, fill func(*pack.Builder) error) error {
@@ -39,6 +39,9 @@ func (r *recovery) writeCatalog(ctx context.Context, inv *inventory, recordings 
 		return feed.Ref{}, err
 	}
 	if err := saveSections(ctx, recordings, save); err != nil {
+		return feed.Ref{}, err
+	}
+	if err := r.saveUnsent(ctx, inv, recordings, save); err != nil {
 		return feed.Ref{}, err
 	}
 	records := inv.records(recordings, clock.At(time.Now()), generation)

@@ -71,8 +71,8 @@ type recovery struct {
 	sparesZone bool
 	// surveyedAgain says that the packs have been read once more, behind the fence.
 	surveyedAgain bool
-	// unsentEnds are the rooms whose end the webhook is to be told of.
-	unsentEnds []room.ID
+	// unsentEnds are the rooms whose end the webhook is to be told of, each with its saved [catalog.Unsent] if it has one.
+	unsentEnds map[room.ID]feed.Ref
 	// namings came with the keys that other cells have handed over.
 	namings []ledger.Naming
 	// uptime covers the new catalog.
@@ -203,7 +203,8 @@ func (r *recovery) survey(ctx context.Context, generation uint64) (inv *inventor
 
 // unsentEnds returns the rooms that were live when the ledger was lost, and those whose end control may still have
 // been retrying, deleted or not.
-func unsentEnds(ctx context.Context, inv *inventory, recordings []*recording) (ids []room.ID, _ error) {
+func unsentEnds(ctx context.Context, inv *inventory, recordings []*recording) (map[room.ID]feed.Ref, error) {
+	ids := map[room.ID]feed.Ref{}
 	var lost clock.Time
 	for _, e := range inv.unsentEnds {
 		lost = max(lost, clock.Time(e.Part))
@@ -213,7 +214,7 @@ func unsentEnds(ctx context.Context, inv *inventory, recordings []*recording) (i
 	}
 	for _, r := range recordings {
 		if !r.head.Ended || lost.Sub(r.head.End()) < ledger.TellFor {
-			ids = append(ids, r.room)
+			ids[r.room] = feed.Ref{}
 		}
 	}
 	for _, e := range inv.unsentEnds {
@@ -221,12 +222,12 @@ func unsentEnds(ctx context.Context, inv *inventory, recordings []*recording) (i
 			continue
 		}
 		if id, err := inv.read(ctx, e.Ref); err == nil {
-			ids = append(ids, room.ID(id))
+			ids[room.ID(id)] = feed.Ref{}
 		} else if !errors.Is(err, errUnreadable) {
 			return nil, fmt.Errorf("read the id of a deleted room: %w", err)
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(ids))), nil
+	return ids, nil
 }
 
 // latestSuperblock returns the superblock of the source that saw the ledger last.

@@ -73,6 +73,7 @@ type roomTraces struct {
 	addenda     []feed.Ref   // committed or not: each was trimmed to what was on air before it was written
 	airLog      feed.Ref     // any copy but a recovery's; it is written only once it is final
 	airNews     []pack.Entry // as long as no final log is known
+	unsent      []feed.Ref   // what the webhook was owed at various times
 }
 
 func newInventory(sources []source) *inventory {
@@ -248,6 +249,8 @@ func (t *roomTraces) note(e pack.Entry) {
 	case e.Kind == pack.AirNews && t.airLog == feed.Ref{}:
 		e.Room = ""
 		t.airNews = append(t.airNews, e)
+	case e.Kind == pack.Unsent:
+		t.unsent = append(t.unsent, e.Ref)
 	case e.Kind == pack.Head:
 		e.Room = ""
 		t.cataloged = append(t.cataloged, e)

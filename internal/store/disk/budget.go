@@ -50,7 +50,7 @@ func priorityOf(id feed.PackID, data []byte) priority {
 func isMedia(e pack.Entry) bool {
 	switch e.Kind {
 	case pack.IndexPage, pack.Head, pack.CatalogPage, pack.Checkpoint, pack.Proposal, pack.Tombstone, pack.UnsentEnd, pack.Namings,
-		pack.AirLog, pack.AirNews, pack.Directory, pack.Init:
+		pack.AirLog, pack.AirNews, pack.Directory, pack.Init, pack.Unsent:
 		return false
 	default:
 		return e.Ref.Size > 0 // The entry that ends a feed is a part of no bytes.
