@@ -20,7 +20,8 @@ func (c *manualCell) startByMistake(bucket string, flags ...string) {
 func TestARecoveryLeavesTheBucketOfAnotherCellAlone(t *testing.T) {
 	c, s3 := startOnS3(t)
 	id, announced := c.recordShow(1)
-	stranger, peer := planCell(t), c.planPeer("b")
+	stranger, peer, twin := planCell(t), c.planPeer("b"), c.planPeer("main")
+	twin.startByMistake(s3.URL)
 	stranger.startByMistake(s3.URL)
 	peer.startByMistake(s3.URL, "--cell", "b")
 	mustRefuse := func(other *manualCell, why string, flags ...string) string {
@@ -37,6 +38,7 @@ func TestARecoveryLeavesTheBucketOfAnotherCellAlone(t *testing.T) {
 	controls := c.ofRole(ledger.Control)
 	killNodes(controls...)
 	mustRefuse(stranger, "another secret")
+	mustRefuse(twin, "none of the stores has reached this ledger", "--wait=10s")
 	cellID := regexp.MustCompile(`--cell-id (\w+)`).FindStringSubmatch(mustRefuse(peer, "--cell b"))[1]
 	startNodes(controls...)
 	awaitReady(c.nodes...)

@@ -5,7 +5,7 @@
 | | on disks | on S3 |
 |---|---|---|
 | No ledger runs on them. Nothing overrides this. | No store can renew its high-water mark. | For 6 s, no node writes two new marks to the shared superblock. |
-| They are meant for this ledger. `--cell-id` overrides this. | A store has left its objection in this very ledger, so its `--join` leads here. The mesh has shown that it has the secret. | The superblock has the seal of this secret, and no control node has a `--cell` other than the name in it. |
+| They are meant for this ledger. `--cell-id` overrides this. | A store has left its objection in this very ledger, so its `--join` leads here. The mesh has shown that it has the secret. | The superblock has the seal of this secret, and no control node has a `--cell` other than the name in it. The store that it names has left its objection, if it is running. |
 
 **The problem.** A lost ledger and a wrong address look alike: an empty ledger, and storage that refuses it. [A recovery took a serving cell's bucket](bugs/a-recovery-took-another-cells-bucket.md), and erased a live show.
 
@@ -22,5 +22,5 @@
 
 **A wrong guess.** At first every source that was no store was watched as a bucket. A test's wrapped stores were then asked for a superblock that they do not serve.
 
-**What it cannot see.** Take two cells on S3 with one secret and one name, of which the bucket's own is down or cut off from S3. Nothing tells that from a real loss. The manual gives a copy of a cell a secret of its own.
+**What it cannot see.** Take two cells on S3 with one secret and one name, of which the bucket's own has neither its ledger nor its store running. Nothing tells that from a real loss. The manual gives a copy of a cell a secret of its own.
 A bucket that format 9 wrote last has no seal, and so fits any secret.

@@ -61,7 +61,7 @@ type Superblock struct {
 	Salts   Salts   `json:"salts,omitempty"`
 	Stores  int     `json:"stores,omitempty"`
 	Roster  Roster  `json:"roster,omitempty"`
-	// Peer is, in a store's superblock, another store of the cell.
+	// Peer is, in a store's superblock, another store of the cell. In a bucket's it is any store that was up.
 	Peer StorePeer `json:"peer,omitzero"`
 	// Audited is the zoning under which a store has found, or copied, every pack that belongs on it. See [format.ZoneQuorums].
 	Audited Zoning `json:"audited,omitempty"`

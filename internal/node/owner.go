@@ -23,7 +23,14 @@ func sealed(secret mesh.Secret, superblock ledger.Superblock) ledger.Superblock 
 	return superblock
 }
 
-func (n *Node) sealedSuperblock() ledger.Superblock { return sealed(n.Secret, n.Ledger.Superblock()) }
+// sharedSuperblock returns the node's superblock as the bucket shares it: sealed, and with a store that a recovery can ask.
+func (n *Node) sharedSuperblock() ledger.Superblock {
+	superblock := n.Ledger.Superblock()
+	if stores := reachable(n.Mirror.Nodes(ledger.Store)); len(stores) > 0 {
+		superblock.Peer = ledger.StorePeer{Name: stores[0].Name, Addr: stores[0].Addr}
+	}
+	return sealed(n.Secret, superblock)
+}
 
 // SealFits reports whether a superblock may have been written with a secret, or with either of the two of a rotation.
 // One without a seal, as from format 9, fits any.

@@ -69,7 +69,7 @@ func (c *Command) Run(ctx context.Context) error {
 	peers := mesh.New(identity)
 	r := &recovery{
 		kv: kv, storage: flags.Storage(), bucketHost: flags.BucketHost(), wait: c.Wait, force: c.Force, dryRun: c.DryRun, out: os.Stdout,
-		cellID: c.CellID, secret: secret,
+		cellID: c.CellID, secret: secret, mesh: peers.HTTP,
 	}
 	r.quiesce = bucket.WriteLease // Stores with disks hear of the halt sooner.
 	r.firstSalt = ledger.SaltsOf(secret.Key(ledger.FirstSaltPurpose))

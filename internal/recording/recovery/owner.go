@@ -90,27 +90,45 @@ func markMoves(ctx context.Context, read func(context.Context) (ledger.Superbloc
 	return false, err
 }
 
-// proveOwner returns nil if the nodes that keep the sources have been told to follow this ledger.
-// A store shows that by objecting to it. A bucket has the seal of its nodes' secret, and their cell's name.
-func (r *recovery) proveOwner(ctx context.Context, refusing []int) error {
-	if r.storage != ledger.OnDisks {
-		superblock := r.superblocks[0]
-		name := superblock.Service.Name(superblock.Cell)
-		switch i := slices.IndexFunc(r.controlsCells, func(given string) bool { return given != name }); {
-		case !node.SealFits(r.secret, superblock):
-			return errors.New("the bucket was last written by nodes with another secret; check --s3 and --secret-file")
-		case name != "" && i >= 0:
-			return fmt.Errorf("the bucket is that of the cell %q, and the control nodes have --cell %s; check --s3", name, r.controlsCells[i])
-		}
-		return nil
-	}
-	_, err := await(ctx, r.wait, func(ctx context.Context) (none struct{}, err error) {
+// proveOwner returns nil if the nodes that keep the sources have been told to follow this ledger. A store shows that by objecting to it.
+func (r *recovery) proveOwner(ctx context.Context, refusing []int) (err error) {
+	var stores []ledger.Superblock
+	if r.storage == ledger.OnDisks {
 		for _, i := range refusing {
-			if objects, err := ledger.HasObjected(ctx, r.kv, r.superblocks[i]); objects || err != nil {
+			stores = append(stores, r.superblocks[i])
+		}
+	} else if stores, err = r.bucketsStores(ctx, r.superblocks[0]); len(stores) == 0 {
+		return err
+	}
+	_, err = await(ctx, r.wait, func(ctx context.Context) (none struct{}, err error) {
+		for _, store := range stores {
+			if objects, err := ledger.HasObjected(ctx, r.kv, store); objects || err != nil {
 				return none, err
 			}
 		}
-		return none, errors.New("none of the stores has reached this ledger; check --store, and the stores' own --join")
+		return none, errors.New("none of the stores has reached this ledger; check --store or --s3, and the stores' own --join")
 	})
 	return err
+}
+
+// bucketsStores returns the superblock of the store that a bucket names, if that is running and refuses this ledger too.
+// All of the bucket's nodes may be lost, so it first checks what the bucket itself says: the seal of their secret, and their cell's name.
+func (r *recovery) bucketsStores(ctx context.Context, bucket ledger.Superblock) ([]ledger.Superblock, error) {
+	name := bucket.Service.Name(bucket.Cell)
+	switch i := slices.IndexFunc(r.controlsCells, func(given string) bool { return given != name }); {
+	case !node.SealFits(r.secret, bucket):
+		return nil, errors.New("the bucket was last written by nodes with another secret; check --s3 and --secret-file")
+	case name != "" && i >= 0:
+		return nil, fmt.Errorf("the bucket is that of the cell %q, and the control nodes have --cell %s; check --s3", name, r.controlsCells[i])
+	case bucket.Peer.Addr == "":
+		return nil, nil
+	}
+	asking, cancel := context.WithTimeout(ctx, node.StoreTimeout)
+	defer cancel()
+	if store, _ := node.FetchSuperblock(asking, r.mesh, bucket.Peer.Addr); store.Cell == bucket.Cell && store.Role == ledger.Store {
+		if _, err := store.Check(ctx, r.kv); ledger.Refused(err) {
+			return []ledger.Superblock{store}, nil
+		}
+	}
+	return nil, nil
 }

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -55,6 +56,7 @@ type recovery struct {
 	// cellID is the cell whose packs the operator has said that these are, or "".
 	cellID string
 	secret mesh.Secret
+	mesh   *http.Client
 	// firstSalt is what the secret gives, for superblocks that are too old to have any.
 	firstSalt ledger.Salts
 
