@@ -25,7 +25,7 @@ func TestDatesRunBackwardOnlyAtADiscontinuity(t *testing.T) {
 		}
 	}
 	h.Next = feed.FirstPart(6)
-	if replay := string(replayPlaylist(&h)); strings.Count(replay, tag) != 1 || !strings.Contains(replay, "\n4.m4s\n"+tag) {
+	if replay := string(replayPlaylist(&h, nil)); strings.Count(replay, tag) != 1 || !strings.Contains(replay, "\n4.m4s\n"+tag) {
 		t.Errorf("the replay is\n%s", replay)
 	}
 }

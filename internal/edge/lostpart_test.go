@@ -6,7 +6,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/abema/go-mp4"
@@ -164,5 +166,26 @@ func TestADownloadLosesItsGapAsSoonAsThePartIsBack(t *testing.T) {
 			o.saved.Store(ref, data)
 		}
 		expectMovie(o.t, ask(routes, http.MethodGet, recordingPath, nil).Body.Bytes(), 20)
+	})
+}
+
+func TestTheReplayMarksASegmentAsAGapForAsLongAsItLacksAPart(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		o.head.Gapped = true
+		o.record(20)
+		lost, routes := o.giveUp(0, 11), o.recoveredRoutes()
+		gaps := func() string {
+			replay := ask(routes, http.MethodGet, strings.Replace(recordingPath, recordingName, replayName, 1), nil).Body.String()
+			return fmt.Sprint(strings.Count(replay, "#EXTINF"), regexp.MustCompile(`GAP\n.*\n.*`).FindAllString(replay, -1))
+		}
+		if got := gaps(); got != "20 [GAP\n#EXTINF:1.000,\n0.m4s GAP\n#EXTINF:1.000,\n5.m4s]" {
+			o.t.Errorf("the replay has the segments and gaps %q", got)
+		}
+		for ref, data := range lost {
+			o.saved.Store(ref, data)
+		}
+		if got := gaps(); got != "20 []" {
+			o.t.Errorf("with the parts back, it has %q", got)
+		}
 	})
 }

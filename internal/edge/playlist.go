@@ -94,7 +94,7 @@ func withStart(h *feed.Head, live *text, behind time.Duration) *text {
 
 // replayPlaylist lists every whole segment from the first. If the feed was cut short inside
 // a segment, that one's part follows under its own name, since no segment has those bytes.
-func replayPlaylist(h *feed.Head) []byte {
+func replayPlaylist(h *feed.Head, lost map[uint64]bool) []byte {
 	// An ended feed's replay keeps its bytes from build to build, as its segments do.
 	b := []byte("#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:1\n" + eventTag +
 		"#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-INDEPENDENT-SEGMENTS\n" + initTag)
@@ -102,6 +102,9 @@ func replayPlaylist(h *feed.Head) []byte {
 	for part := feed.Part(0); part < recorded(h); part += feed.PartsPerSegment {
 		if len(anchors) > 0 && anchors[0].Segment <= part.Segment() {
 			b, anchors = appendDate(b, h, part), anchors[1:]
+		}
+		if lost[part.Segment()] {
+			b = append(b, "#EXT-X-GAP\n"...)
 		}
 		if part.Segment() < h.Next.Segment() {
 			b = appendSegment(b, part.Segment())

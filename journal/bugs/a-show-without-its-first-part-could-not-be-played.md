@@ -9,6 +9,9 @@
 **Fix.** Each pack has a spare of every section that its parts need. The rooms of a pack share it, and it keeps no pack from being freed. A recovery reads each recording's sections.
 It replaces a lost one by any entry with the same size and checksum, and saves the room a copy of its own. That also mends recordings from before the spares, if any show that is encoded alike is left. It names a recording for which it finds none.
 
+A player also waited for ever at any lost segment, which gets a 503. The replay of a recording with lost parts now marks such a segment with `EXT-X-GAP`, for as long as it is lost.
+Our own player reads those marks once a load keeps failing, and goes on after the gap. It skips nothing on a 503 alone, since that is also what an outage looks like.
+
 | option | why not |
 |---|---|
 | The section in the head | A head is written for every part, to the ledger too, and would grow several times. |
@@ -20,5 +23,6 @@ It replaces a lost one by any entry with the same size and checksum, and saves t
 A store of format 9 takes a spare for something to keep. A pack whose last room it erases during an upgrade stays as a small file, with no media in it.
 
 **Test.** `TestAShowPlaysFromAnyOneOfItsParts` and `TestALostSectionIsTakenFromAnotherShowAndOutlastsIt` in `internal/recording/recovery`. `TestAPackIsNotKeptForItsSpares` in `internal/store`.
+`TestTheReplayMarksASegmentAsAGapForAsLongAsItLacksAPart` in `internal/edge`, and `TestARecordingPlaysToItsEndWithoutItsFirstPart` in `e2e`.
 
 **Role.** Store.

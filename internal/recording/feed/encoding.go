@@ -38,6 +38,7 @@ const (
 	fieldRehearsal
 	fieldDetours
 	fieldOverdraft
+	fieldGapped
 )
 
 // bundledBit marks a Ref as Bundled, in its encoded size. No pack is that large.
@@ -132,6 +133,9 @@ func (h *Head) encodeFields() []byte {
 			}
 		})
 	}
+	if h.Gapped {
+		e.field(fieldGapped, func(e *encoder) { e.flag(true) })
+	}
 	return append(e.buf, h.Unknown...)
 }
 
@@ -179,6 +183,8 @@ func (h *Head) decodeFields(d decoder) error {
 			h.Messaged = value.number()
 		case fieldRehearsal:
 			h.Rehearsal = value.flag()
+		case fieldGapped:
+			h.Gapped = value.flag()
 		case fieldEndedAt:
 			h.EndedAt = clock.Time(value.number())
 		case fieldOffsets:

@@ -64,6 +64,8 @@ type Head struct {
 	Index  []Ref // the index pages that lead to all the parts before Recent
 	// Detours lead round the index pages that a recovery found lost.
 	Detours []Detour
+	// Gapped says that the last recovery found some of the parts lost.
+	Gapped bool
 
 	// Variants describe the renditions of a feed that has a [Ladder], best first, from its first part on. Every part has them all.
 	// Any other feed has one rendition, of H.264 and FLAC at its profile's frame rate.

@@ -65,7 +65,7 @@ func TestALostIndexPageCostsNoPartOfAnotherPack(t *testing.T) {
 			data, _ := read(ref)
 			copy(got[part:], data)
 		}
-		if string(got) != string(want) || !strings.Contains(report.String(), "show (2 of 44 parts)") {
+		if string(got) != string(want) || !head.Gapped || !strings.Contains(report.String(), "show (2 of 44 parts)") {
 			t.Errorf("recovered %s\nwant      %s\n%s", got, want, report)
 		}
 	}

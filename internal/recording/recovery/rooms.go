@@ -245,6 +245,7 @@ func decodeCataloged(data []byte) (feed.Head, error) {
 // A room with no segment gets a record too, which keeps its id from being used again.
 func (r *recording) record(now clock.Time, generation uint64) catalog.Record {
 	head := r.head
+	head.Gapped = r.lostParts > 0
 	if !head.Ended {
 		head.EndedAt = now
 	}
