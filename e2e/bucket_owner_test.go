@@ -8,12 +8,13 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
-// startByMistake starts one control node of a cell, on a bucket that is another's.
+// startByMistake starts one control node and one store of a cell, on a bucket that is another's.
 func (c *manualCell) startByMistake(bucket string, flags ...string) {
-	control := c.node("control-0")
-	c.nodes, c.join, control.flags = []*manualNode{control}, c.join[:1], append(flags, "--s3", bucket)
-	control.start()
-	control.awaitUnready("an --s3 of its own")
+	control, store := c.node("control-0"), c.node("store-0")
+	c.nodes, c.join = []*manualNode{control, store}, c.join[:1]
+	control.flags, store.flags = append(flags, "--s3", bucket), []string{"--s3", bucket}
+	startNodes(c.nodes...)
+	store.awaitUnready("an --s3 of its own")
 }
 
 //e2e:shared 3
@@ -38,8 +39,8 @@ func TestARecoveryLeavesTheBucketOfAnotherCellAlone(t *testing.T) {
 	controls := c.ofRole(ledger.Control)
 	killNodes(controls...)
 	mustRefuse(stranger, "another secret")
-	mustRefuse(twin, "none of the stores has reached this ledger", "--wait=10s")
-	cellID := regexp.MustCompile(`--cell-id (\w+)`).FindStringSubmatch(mustRefuse(peer, "--cell b"))[1]
+	mustRefuse(twin, "have a store store-0", "--wait=5s")
+	cellID := regexp.MustCompile(`--cell-id (\w+)`).FindStringSubmatch(mustRefuse(peer, "--cell b", "--wait=5s"))[1]
 	startNodes(controls...)
 	awaitReady(c.nodes...)
 	mustRefuse(peer, "obeys a running ledger", "--cell-id", cellID)
@@ -64,7 +65,7 @@ func TestARecoveryLeavesTheStoresOfAnotherCellAloneWhileItsLedgerIsDown(t *testi
 	for _, store := range c.ofRole(ledger.Store) {
 		flags = append(flags, "--store", store.addr())
 	}
-	if out, err := runRecover(t, flags...); err == nil || !strings.Contains(out, "none of the stores has reached this ledger") {
+	if out, err := runRecover(t, flags...); err == nil || !strings.Contains(out, "none of the cell's stores has reached this ledger") {
 		t.Error("the command should have refused")
 	}
 	startNodes(controls...)

@@ -5,7 +5,10 @@
 | | on disks | on S3 |
 |---|---|---|
 | No ledger runs on them. Nothing overrides this. | No store can renew its high-water mark. | For 6 s, no node writes two new marks to the shared superblock. |
-| They are meant for this ledger. `--cell-id` overrides this. | A store has left its objection in this very ledger, so its `--join` leads here. The mesh has shown that it has the secret. | The superblock has the seal of this secret, and no control node has a `--cell` other than the name in it. The store that it names has left its objection, if it is running. |
+| They are meant for this ledger. `--cell-id` overrides this. | The mesh has shown that the stores have the secret. | The superblock has the seal of this secret. |
+
+One secret may serve several cells, so the secret is not enough if there is a doubt: the control nodes have another `--cell`, or none although the packs are of a cell among several, or they have stores of their own.
+A store of the packs' cell must then have left its objection in this very ledger, which shows that its `--join` leads here. A bucket's superblock names a store to ask. If that is not running, only another `--cell` counts as a doubt.
 
 **The problem.** A lost ledger and a wrong address look alike: an empty ledger, and storage that refuses it. [A recovery took a serving cell's bucket](bugs/a-recovery-took-another-cells-bucket.md), and erased a live show.
 
@@ -20,7 +23,10 @@
 | Take any change of the shared superblock for a running ledger | After a ledger's death each node in turn saves the last mark that it had, about 3 s apart. Only a node's second new mark shows a ledger. |
 | Watch only for the 3 s for which the recovery waits anyway | If the superblock's writer dies just then, the next node takes over after 3 s, and needs another second for its second mark. |
 
-**A wrong guess.** At first every source that was no store was watched as a bucket. A test's wrapped stores were then asked for a superblock that they do not serve.
+**Wrong guesses.** The first rule demanded a store's objection every time. An end-to-end test then failed in which the ledger is recovered on new machines, and the stores get the new `--join` only afterwards.
+The runbook allows that order, and for a cell that is alone the secret already says whose the stores are. So the objection is demanded only in doubt.
 
-**What it cannot see.** Take two cells on S3 with one secret and one name, of which the bucket's own has neither its ledger nor its store running. Nothing tells that from a real loss. The manual gives a copy of a cell a secret of its own.
+At first every source that was no store was watched as a bucket. A test's wrapped stores were then asked for a superblock that they do not serve.
+
+**What it cannot see.** Take a copy of a cell with the same secret and name, while the original's ledger is down. If the copy has no store, or on S3 the original has none running, nothing tells that from a real loss. The manual gives a copy of a cell a secret of its own.
 A bucket that format 9 wrote last has no seal, and so fits any secret.

@@ -52,9 +52,6 @@ func (d Directory) brief(c Cell, addressed bool) Cell {
 	return brief
 }
 
-// Name returns the name that the superblock's own cell had, or "" if that is not known.
-func (s Service) Name(cell string) string { return s.Recall(cell, Directory{}).Own().Name }
-
 // Recall returns the directory for a recovered cell, given the one that its ledger holds. It is zero if that one is to stay, as a lone
 // cell's does unless it lacks a drain or an undrain.
 // Any other may be an old copy, whose next version of the cell's own record would undo those that came after it.

@@ -91,6 +91,23 @@ func NoteBucketSuperblock(ctx context.Context, kv KV) error {
 // DropObjection is the step that takes back what a node has said against the ledger.
 func DropObjection(name string) Op { return Delete(objectionsPrefix + name) }
 
+// StoresHeardOf returns the names of the stores that a ledger lists, or that have spoken for or against it.
+func StoresHeardOf(ctx context.Context, kv KV) ([]string, error) {
+	h, err := readReview(ctx, kv)
+	names := slices.Collect(maps.Keys(h.approvals))
+	for _, n := range h.nodes {
+		if n.Role == Store {
+			names = append(names, n.Name)
+		}
+	}
+	for name, o := range h.objections {
+		if o.Foreign { // No other role objects to another cell's ledger.
+			names = append(names, name)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names))), err
+}
+
 // HasObjected reports whether the node with a superblock has reached this very ledger, and has refused it for that superblock's cell.
 func HasObjected(ctx context.Context, kv KV, s Superblock) (bool, error) {
 	e, err := read(ctx, kv, objectionsPrefix+s.Name)

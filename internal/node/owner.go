@@ -12,7 +12,7 @@ import (
 	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
-// A bucket answers whoever has its credentials, so it cannot show whose it is as a store does. A recovery goes by these instead.
+// These tell a recovery whose packs it has found. A bucket answers whoever has its credentials, so it needs a seal to show its secret.
 
 // cellNameRoute is where a control node gives its --cell, even while it refuses the ledger.
 const cellNameRoute = "/stamp/cell-name"
@@ -41,7 +41,7 @@ func SealFits(secret mesh.Secret, superblock ledger.Superblock) bool {
 
 func (n *Node) serveCellName(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, n.CellName) }
 
-// CellNames returns the --cell of those control nodes on S3 that answer and were given one.
+// CellNames returns the --cell of those control nodes that answer and were given one.
 func CellNames(ctx context.Context, mesh *http.Client, addrs []string) []string {
 	ctx, cancel := context.WithTimeout(ctx, StoreTimeout)
 	defer cancel()

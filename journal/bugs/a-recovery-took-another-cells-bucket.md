@@ -9,7 +9,7 @@ The new one took the live rooms for ended, and its retention erased all five seg
 
 **Fix.** [One rule](../whose-packs-a-recovery-takes.md) holds for every source whose superblock refuses the ledger. No ledger may run on it, and it must be shown to be meant for this one. `--force` overrides neither.
 
-**Cost.** A recovery on S3 halts the ledger for 6 s before it reads, where it was 3 s. A recovery under a new secret or a new cell name on S3, or before any store has the new `--join`, needs `--cell-id`.
+**Cost.** A recovery on S3 halts the ledger for 6 s before it reads, where it was 3 s. A recovery under a new secret on S3 needs `--cell-id`. So does one in doubt of the cell, before any store has the new `--join`.
 Format: the bucket's shared superblock has a seal, which older builds skip.
 
 **Test.** `TestARecoveryLeavesTheBucketOfAnotherCellAlone` and `TestARecoveryLeavesTheStoresOfAnotherCellAloneWhileItsLedgerIsDown` in `e2e`.

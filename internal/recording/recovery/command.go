@@ -87,6 +87,7 @@ func (c *Command) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.controlsCells = node.CellNames(ctx, peers.HTTP, c.Join)
 	if r.remains, err = ledger.ReadRemains(ctx, kv); err != nil {
 		return err
 	}
@@ -174,9 +175,6 @@ func (c *Command) openBucket(ctx context.Context, r *recovery, flags node.Flags,
 	}
 	superblock, err := await(ctx, c.Wait, s3.Superblock)
 	r.sources, r.superblocks = []source{s3Source{s3}}, []ledger.Superblock{superblock}
-	if err == nil {
-		r.controlsCells = node.CellNames(ctx, m.HTTP, c.Join)
-	}
 	if err == nil && !c.DryRun {
 		err = c.probeControls(ctx, r, m, s3)
 	}

@@ -40,12 +40,12 @@ func TestARecoveryRefusesTheStoresOfAnotherCellWhoseLedgerIsDown(t *testing.T) {
 	other.replaceLedger(memory.New())
 	attempt := func() error {
 		r := other.recovery()
-		r.cellID, r.force, r.wait = "", true, 100*time.Millisecond
+		r.force, r.wait = true, 100*time.Millisecond
 		return r.run(t.Context())
 	}
 	object := func(s ledger.Superblock) {
 		why := (&ledger.Mismatch{Superblock: s}).Error()
-		other.do(ledger.PutJSON("objections/"+s.Name, map[string]string{"why": why}))
+		other.do(ledger.PutJSON("objections/"+s.Name, map[string]any{"why": why, "foreign": true}))
 	}
 	object(ledger.Superblock{Identity: ledger.NewIdentity(), Name: "store-0"}) // The ledger's own store has the same name.
 	if err := attempt(); err == nil || !strings.Contains(err.Error(), "--cell-id "+other.superblock.Cell) {
@@ -76,5 +76,15 @@ func TestOnlyARunningLedgerMovesTheMarkOfABucket(t *testing.T) {
 				t.Errorf("%s gives %v, %v", marks, got, err)
 			}
 		})
+	}
+}
+
+func TestAmongSeveralCellsTheControlNodesMustHaveTheStoresName(t *testing.T) {
+	owner := ledger.Superblock{Identity: ledger.Identity{Cell: "W"}, Service: `[{"id":"W","name":"west"},{"id":"M","name":"main"}]`}
+	for given, doubted := range map[string]bool{"": true, "main": true, "west main": true, "west": false} {
+		r := recovery{kv: memory.New(), controlsCells: strings.Fields(given)}
+		if doubt, err := r.doubtOwner(t.Context(), owner, true); (doubt != nil) != doubted || err != nil {
+			t.Errorf("with --cell %q, the doubt is %v (%v)", given, doubt, err)
+		}
 	}
 }

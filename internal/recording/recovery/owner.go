@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,15 +91,17 @@ func markMoves(ctx context.Context, read func(context.Context) (ledger.Superbloc
 	return false, err
 }
 
-// proveOwner returns nil if the nodes that keep the sources have been told to follow this ledger. A store shows that by objecting to it.
-func (r *recovery) proveOwner(ctx context.Context, refusing []int) (err error) {
-	var stores []ledger.Superblock
-	if r.storage == ledger.OnDisks {
-		for _, i := range refusing {
-			stores = append(stores, r.superblocks[i])
-		}
-	} else if stores, err = r.bucketsStores(ctx, r.superblocks[0]); len(stores) == 0 {
-		return err
+// proveOwner returns nil if the sources are meant for this ledger. The secret shows that they are of this service. If anything then
+// suggests that they are another of its cells, or of a copy, one of their stores must have reached this ledger, and objected to it.
+func (r *recovery) proveOwner(ctx context.Context, refusing []int) error {
+	owner := r.superblocks[refusing[0]]
+	if !node.SealFits(r.secret, owner) { // A store has shown its secret in the handshake.
+		return errors.New("the bucket was last written by nodes with another secret; check --s3 and --secret-file")
+	}
+	stores := r.refusingStores(ctx, refusing)
+	doubt, err := r.doubtOwner(ctx, owner, len(stores) > 0)
+	if doubt == nil || len(stores) == 0 {
+		return cmp.Or(err, doubt)
 	}
 	_, err = await(ctx, r.wait, func(ctx context.Context) (none struct{}, err error) {
 		for _, store := range stores {
@@ -106,29 +109,54 @@ func (r *recovery) proveOwner(ctx context.Context, refusing []int) (err error) {
 				return none, err
 			}
 		}
-		return none, errors.New("none of the stores has reached this ledger; check --store or --s3, and the stores' own --join")
+		return none, doubt
 	})
-	return err
+	if err != nil {
+		return fmt.Errorf("%w, and none of the cell's stores has reached this ledger; check --store or --s3, and the stores' own --join", doubt)
+	}
+	return nil
 }
 
-// bucketsStores returns the superblock of the store that a bucket names, if that is running and refuses this ledger too.
-// All of the bucket's nodes may be lost, so it first checks what the bucket itself says: the seal of their secret, and their cell's name.
-func (r *recovery) bucketsStores(ctx context.Context, bucket ledger.Superblock) ([]ledger.Superblock, error) {
-	name := bucket.Service.Name(bucket.Cell)
+// doubtOwner returns why the cell that has a superblock may not be this ledger's, or nil. running says that a store of that cell is.
+func (r *recovery) doubtOwner(ctx context.Context, owner ledger.Superblock, running bool) (doubt, _ error) {
+	service := owner.Service.Recall(owner.Cell, ledger.Directory{})
+	name := service.Own().Name
 	switch i := slices.IndexFunc(r.controlsCells, func(given string) bool { return given != name }); {
-	case !node.SealFits(r.secret, bucket):
-		return nil, errors.New("the bucket was last written by nodes with another secret; check --s3 and --secret-file")
-	case name != "" && i >= 0:
-		return nil, fmt.Errorf("the bucket is that of the cell %q, and the control nodes have --cell %s; check --s3", name, r.controlsCells[i])
-	case bucket.Peer.Addr == "":
+	case owner.Cell == r.remains.Identity.Cell:
 		return nil, nil
+	case name != "" && i >= 0:
+		return fmt.Errorf("the packs are those of the cell %q, but the control nodes have --cell %s", name, r.controlsCells[i]), nil
+	case !running:
+		return nil, nil
+	case len(service.Cells) > 1 && len(r.controlsCells) == 0:
+		return fmt.Errorf("the packs are those of the cell %q, which is one of several", name), nil
+	}
+	heard, err := ledger.StoresHeardOf(ctx, r.kv)
+	for _, store := range heard {
+		joined := func(s ledger.Superblock) bool { return s.Name == store && s.Cell != owner.Cell } // It has an empty disk.
+		if !slices.ContainsFunc(r.superblocks, joined) {
+			return fmt.Errorf("the control nodes have a store %s that may be none of these", store), nil
+		}
+	}
+	return nil, err
+}
+
+// refusingStores returns the superblocks of the running stores that refuse this ledger. A bucket names one of its stores.
+func (r *recovery) refusingStores(ctx context.Context, refusing []int) (stores []ledger.Superblock) {
+	if r.storage == ledger.OnDisks {
+		for _, i := range refusing {
+			stores = append(stores, r.superblocks[i])
+		}
+		return stores
+	}
+	bucket := r.superblocks[0]
+	if bucket.Peer.Addr == "" {
+		return nil
 	}
 	asking, cancel := context.WithTimeout(ctx, node.StoreTimeout)
 	defer cancel()
 	if store, _ := node.FetchSuperblock(asking, r.mesh, bucket.Peer.Addr); store.Cell == bucket.Cell && store.Role == ledger.Store {
-		if _, err := store.Check(ctx, r.kv); ledger.Refused(err) {
-			return []ledger.Superblock{store}, nil
-		}
+		return []ledger.Superblock{store}
 	}
-	return nil, nil
+	return nil
 }

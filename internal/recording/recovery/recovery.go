@@ -51,7 +51,7 @@ type recovery struct {
 	storage, bucketHost string
 	// controlsHosts have been shown to lead to that bucket too.
 	controlsHosts []string
-	// controlsCells has the --cell of each control node that was given one. It is read only for a bucket.
+	// controlsCells has the --cell of each control node that was given one.
 	controlsCells []string
 	// cellID is the cell whose packs the operator has said that these are, or "".
 	cellID string

@@ -175,7 +175,7 @@ func (c *cell) replaceLedger(by *memory.Ledger) {
 
 func (c *cell) recovery() *recovery {
 	return &recovery{
-		wait: time.Minute, storage: ledger.OnDisks, cellID: c.superblock.Cell, // These stores follow no ledger, so they cannot object to one.
+		wait: time.Minute, storage: ledger.OnDisks,
 		kv: c.kv, remains: must(ledger.ReadRemains(c.Context(), c.kv)), out: io.Discard,
 		sources: slices.Clone(c.sources), superblocks: []ledger.Superblock{c.superblock},
 	}
