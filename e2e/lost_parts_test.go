@@ -41,5 +41,5 @@ func TestARecordingPlaysToItsEndWithoutItsFirstPart(t *testing.T) {
 	download(t, c.file(id, "recording.mp4"))
 
 	b := openBrowser(t, c.Edges[0]+"/watch/"+string(id))
-	b.until(fmt.Sprint("feed.ended && feed.currentTime > ", len(announced)-1))
+	b.until("feed.ended && feed.currentTime > %d", len(announced)-1)
 }

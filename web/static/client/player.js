@@ -6,7 +6,7 @@ import { Access } from "./player/access.js";
 import { Adapter, Download, LEAST_CUSHION_S, pace } from "./player/adapt.js";
 import { ServiceClock } from "./player/clock.js";
 import { Edges, NoFeed, sleep } from "./player/edges.js";
-import { parsePlaylist, parseRenditions } from "./player/playlist.js";
+import { parseGaps, parsePlaylist, parseRenditions } from "./player/playlist.js";
 import { SizeLimit } from "./player/size.js";
 import { Timeline } from "./timeline.js";
 
@@ -26,6 +26,8 @@ const TICK_MS = 50;
 const PROBE_MS = 700;
 // A seek by less than this is the player's own, as when it changes tracks, and not the viewer's.
 const LEAST_SEEK_S = 0.5;
+// A video runs dry up to this long before the end of its media, and a segment's first frame may come as long after its start.
+const GAP_MARGIN_S = 0.25;
 // The token of a browser that plays by itself is looked at this often.
 const TOKEN_CHECK_MS = 1000;
 
@@ -75,6 +77,9 @@ export class Player {
   /** @type {Map<Rendition, Promise<Uint8Array<ArrayBuffer>>>} */
   #inits = new Map();
   #next = { segment: 0, part: 0 }; // to be loaded
+  /** @type {Set<number>} The segments that a recovery has gone on without. They are asked for only once a load keeps failing. */
+  #gaps = new Set();
+  #askedForGaps = false;
   #loading = new AbortController();
   #jumpedAt = -Infinity;
   /** @type {(value?: unknown) => void} */
@@ -350,6 +355,7 @@ export class Player {
 
   /** Returns the file to load now, if there is one. The part that is about to come is asked for already, which saves a round trip. */
   #nextFile() {
+    if (this.#gaps.has(this.#next.segment)) this.#next = { segment: this.#afterGap(this.#next.segment), part: 0 };
     const [{ segment, part }, { segments, parts, partsPerSegment, ended }] = [this.#next, this.playlist];
     const nextSegment = { segment: segment + 1, part: 0 };
     // A whole segment saves a round trip, but a player that is running dry can use its first part sooner.
@@ -475,8 +481,32 @@ export class Player {
     return live - this.#adapter.cushion - this.#video.currentTime;
   }
 
+  /** Returns the first segment from one on that is not lost. @param {number} segment */
+  #afterGap(segment) {
+    while (this.#gaps.has(segment)) segment++;
+    return segment;
+  }
+
+  /** Has a recording go on past its lost segments, which no edge will give. */
+  #crossGaps() {
+    if (!this.playlist?.ended || this.#native) return;
+    if (this.unreachable && !this.#askedForGaps) {
+      this.#askedForGaps = true;
+      this.#edges.get("replay.m3u8", asText(parseGaps)).then((gaps) => {
+        this.#gaps = gaps;
+        if (gaps.has(this.#next.segment)) this.#interrupt();
+      }, () => {}); // The load that is failing meets the same refusal.
+    }
+    const [video, segment] = [this.#video, Math.floor(this.#video.currentTime + GAP_MARGIN_S)];
+    const after = this.#afterGap(segment);
+    if (after > segment && after < this.playlist.end && video.readyState < video.HAVE_FUTURE_DATA) {
+      this.#loadFrom((video.currentTime = after + GAP_MARGIN_S));
+    }
+  }
+
   #stayLive() {
     const video = this.#video;
+    this.#crossGaps();
     if (!this.playlist || this.#native || !video.readyState) return;
     // A seek shows in the video before its event has come, and may even be over by then.
     if (!video.seeking && video.currentTime > this.#position) this.#position = video.currentTime;

@@ -56,3 +56,13 @@ export function parsePlaylist(text) {
   }
   return list;
 }
+
+/**
+ * Returns the segments that are lost.
+ * @param {string} text A replay.
+ * @returns {Set<number>}
+ */
+export function parseGaps(text) {
+  if (!text.includes("#EXT-X-ENDLIST")) throw new Error("the answer is no recording's playlist");
+  return new Set([...text.matchAll(/^#EXT-X-GAP\n#EXTINF:.*\n(\d+)\./gm)].map(([, segment]) => Number(segment)));
+}
