@@ -136,6 +136,7 @@ func TestARecoveryWithoutTwoStoresNeedsForce(t *testing.T) {
 	wipeNodes(stores[0])
 	c.loseLedger()
 	startNodes(stores[0], stores[2])
+	stores[2].awaitLog("refusing the ledger") // The short wait is for the absent store, and not for the new ledger's start.
 	if out, err := c.recover("--wait=3s"); err == nil || !strings.Contains(out, "1 stores are absent") {
 		t.Fatal("the command goes on with one store wiped and one absent")
 	}

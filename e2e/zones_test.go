@@ -75,6 +75,7 @@ func TestACellOutlivesAZoneAndThenItsLedger(t *testing.T) {
 	c.wantServed(id, announced)
 
 	c.loseLedger()
+	c.node("store-1").awaitLog("refusing the ledger") // The short wait is for the lost stores, and not for the new ledger's start.
 	c.mustRecover("--wait", "3s")
 	c.wantServed(id, announced)
 	c.recordShow(1)
