@@ -231,7 +231,6 @@ func TestABacklogThatAMuteOvertookOutlivesItsRelaysDisk(t *testing.T) {
 // The room moves in mid-stall, and its remaining relay no longer follows the one at which the backlog then arrives.
 func TestABacklogThatWaitsAtAFormerRelayOutlivesThatRelaysDisk(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "A relay that has lost a room has the only copy of the packets that wait there")
 	for _, wiped := range []bool{false, true} {
 		o := newOvertaken(t, room.Mute, func(g *guest) {
 			c := g.cell
@@ -249,11 +248,27 @@ func TestABacklogThatWaitsAtAFormerRelayOutlivesThatRelaysDisk(t *testing.T) {
 		saved := o.savedAfterDeath(o.disks, o.mixer)
 		saved.expectNoneOnAir(o.guest, o.muted.Add(ms), o.now)
 		saved.got = append(saved.got, saved.quarantined...)
-		if lost := saved.missed(o.guest, false, o.stalled, o.muted); lost > 0 && wiped {
-			bug.Errorf("%d packets of speech from on air are saved nowhere", lost)
-		} else if lost > 0 {
-			t.Errorf("%d packets of speech from on air are saved nowhere, though the disk has lasted", lost)
+		if lost := saved.missed(o.guest, false, o.stalled, o.muted); lost > 0 {
+			t.Errorf("%d packets of speech from on air are saved nowhere (wiped: %v)", lost, wiped)
 		}
+	}
+}
+
+// The relays are cut off, and have missed an unmute. The speech that follows is off air for all that they know.
+func TestSpeechAfterAnUnheardUnmuteOutlivesARelayThatHasLongBeenCutOff(t *testing.T) {
+	t.Parallel()
+	var disks [2]*volatileDisk
+	c, g := withoutRTCP(t, false, clean, func(c *cell) { disks = c.attachDisks() })
+	mixer := c.bothSources()
+	c.change(room.Mute, g.id)
+	c.run(2 * time.Second)
+	c.loseTouch()
+	c.run(4 * time.Second)
+	unmuted := c.now
+	c.run(2 * time.Second)
+	died := c.now
+	if lost := c.savedAfterDeath(disks, mixer).speechLost(g, unmuted, died.Add(-500*ms)); lost > 0 {
+		t.Errorf("%v of speech is saved nowhere", lost)
 	}
 }
 

@@ -68,12 +68,21 @@ Both special cases for a room's end are gone, and that backlog is now within 0.3
 [Two traced runs](../runs/stalls-on-fresh-seeds.md) repeated the scenario with three wipes, and with the same stricter checker. Seven edges of a time on air lost 20 to 380 ms of sound, three of them with video. Both runs were invalid, since the lab lagged 32 and 43 ms.
 All seven had one history. A rebalancing moved the room's standby within a stall, and the backlog reached the former standby 0.4 to 2.7 s later. What proved to be on air went to the mixer. The packets at the edge stayed in doubt and waited, since their speaker had left and nothing narrowed their bounds. That relay was wiped 4 to 15 s later.
 
-The room's other relay follows only its present peer, so nobody had a copy of those interim records. `TestABacklogThatWaitsAtAFormerRelayOutlivesThatRelaysDisk` shows the loss, and that a lasting disk prevents it. The lab excuses it, as the scenarios say of a frame that awaits its verdict when its relay is killed.
+The room's other relay follows only its present peer, so nobody had a copy of those interim records.
 
-| weighed | why not yet |
+A relay that has lost a room now sends the quarantine one copy of each waiting packet that its own timestamp puts on air. The packet waits on, and may still reach its track. The quarantine's files leave out what a track has. `TestABacklogThatWaitsAtAFormerRelayOutlivesThatRelaysDisk` shows it, and the lab's `kept` no longer excuses a frame that awaited its verdict when a fault killed its relay.
+
+| weighed | why not |
 |---|---|
 | The other relay follows former relays too | It holds one set of copies, and adopts it when its peer changes. Each former relay would need a link and a set of its own, for 32 s after every move. |
 | A former relay gives up on its packets at once | They would go to the quarantine even when a later report would have put them in a track, or shown them to be off air. |
+| It copies every packet that may be on air | A whole mute within a stall would be stored for good. |
+
+**Cost.** A backlog that reaches a former relay is stored twice. If its timestamps have stood still, off-air media can be among the copies. If they have jumped ahead into a mute, on-air media is not, and rests on that relay's disk alone.
+
+## A relay that is cut off
+
+A packet that is off air by the relay's seats got its record only after it had waited 3 s for proof. So a relay that was cut off, had missed an unmute and then died, lost the last 3 s, however long the cut had lasted. Now, once one packet's proof is late, those behind it get their records at once. `TestSpeechAfterAnUnheardUnmuteOutlivesARelayThatHasLongBeenCutOff` lost 1.5 s before that. The first 3 s of a cut are still only in memory, since to close that gap every muted packet would go to disk.
 
 ## What is left
 

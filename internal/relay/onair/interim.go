@@ -47,6 +47,20 @@ func (s *settlement) stateInterim(waiting, e *entry, newsIsIn bool) {
 	s.leave(d)
 }
 
+// insure lets out a copy of a waiting packet for the quarantine, if its interim record is only on this relay's disk. Nothing withdraws the
+// copy, so the packet must be probably on air: its own timestamp must put it there. The quarantine's files leave out what a track has.
+func (s *settlement) insure(e *entry) {
+	if !s.Unfollowed || e.insured || e.interim.statedAt == 0 || e.state == logged {
+		return
+	}
+	likely := min(e.own.Capture, e.latest)
+	if verdict, _ := s.judge(kindOf(&e.Packet), likely, likely); verdict == room.OnAir {
+		d := toQuarantine(e, s.earliest(e))
+		d.Extra, e.insured = true, true
+		s.leave(d)
+	}
+}
+
 // withdrawInterim takes back an entry's interim departure, if it has one.
 func (s *settlement) withdrawInterim(e *entry) {
 	if e.interim.statedAt != 0 {
