@@ -73,19 +73,13 @@ func (s *study) edges(index int, receipts receipts, delivered deliveryRule) {
 	})
 }
 
-// diedWaiting reports whether a relay was killed while a speaker's frame that arrived at a time may still have awaited its verdict.
-func (j *judgment) diedWaiting(r *roomTally, who *speakerTally, relay string, arrived record.Time) bool {
-	waiting := record.Span{From: arrived - j.run.ClockError, To: arrived + verdictWithin + j.run.ClockError}
-	killed := slices.ContainsFunc(j.faults, func(f fault) bool {
-		return f.Do.Kills() && slices.Contains(f.Nodes, relay) && waiting.Has(f.At)
-	})
-	return killed || r.Closed >= j.judged.To && r.Closed < waiting.To && j.outlastsTheEnd(r, who, relay, arrived)
-}
-
 // outlastsTheEnd reports whether a frame may await its verdict until the lab kills every node, which is from a second after the
 // last rooms' end. The end gives each frame its verdict, unless a fault keeps it from the relay.
 // A link that is not good may also have a backlog then, and the relay waits for that to drain.
 func (j *judgment) outlastsTheEnd(r *roomTally, who *speakerTally, relay string, arrived record.Time) bool {
+	if r.Closed < j.judged.To || r.Closed >= arrived+verdictWithin+j.run.ClockError {
+		return false
+	}
 	backlog := who.Class != scenario.Good && arrived > r.Closed-beforeLeaving
 	end := record.Span{From: r.Closed, To: r.Closed + changeFailover}
 	return backlog || j.outages.Has(r.Closed) || j.relayHadFault([]record.Visit{{At: r.Closed, Node: relay}}, end)

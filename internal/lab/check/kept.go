@@ -217,7 +217,7 @@ func (j *judgment) judgeDebts(r *roomTally, who *speakerTally, kind rtc.Kind, sa
 	for _, relay := range slices.Sorted(maps.Keys(who.EdgesDelivered)) {
 		d := who.EdgesDelivered[relay]
 		judge(keptEdges, d, func(number uint32, way record.Span) bool {
-			return j.missedBy(r, relay, way, d.Offered[kind].At(number), d.Stalls) || j.diedWaiting(r, who, relay, way.To)
+			return j.missedBy(r, relay, way, d.Offered[kind].At(number), d.Stalls) || j.outlastsTheEnd(r, who, relay, way.To)
 		})
 	}
 }
