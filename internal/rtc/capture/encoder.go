@@ -10,8 +10,8 @@ import (
 // A broadcast encoder may look seconds ahead before it sends a video frame, while it sends audio at once. An encoder's frames are placed by
 // their arrivals, so the video would be mixed late. Only the sender reports show that lag, and this file uses them to restore lip sync.
 const (
-	// maxLookahead is the longest that a report is believed to show a frame to have been in the encoder.
-	maxLookahead = 4 * time.Second
+	// MaxLookahead is the longest that a report is believed to show a frame to have been in the encoder.
+	MaxLookahead = 4 * time.Second
 	// A track's first sender report may be wrong by seconds. So until later reports confirm them, the reports count only if they show that
 	// one of the two tracks is encoded within promptEncoding.
 	promptEncoding = 500 * time.Millisecond
@@ -40,7 +40,7 @@ func (r *reading) take(transit, toSender clock.Time) {
 // if the reports are missing or implausible.
 func (t *track) encoding() (_ time.Duration, known bool) {
 	lag := t.offset.hi.Sub(t.reading.transit)
-	return lag, t.reported && !t.reading.refuted && -maxJump < lag && lag <= maxLookahead
+	return lag, t.reported && !t.reading.refuted && -maxJump < lag && lag <= MaxLookahead
 }
 
 // Encoding returns how long a send-only client keeps each frame in its encoder, as its sender reports show, or 0.

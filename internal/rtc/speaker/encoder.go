@@ -59,6 +59,9 @@ func (e *Encoder) take(now clock.Time, sample Sample) (at time.Duration, stepped
 		line.ruleOutQueue(sample.RoundTrip)
 	}
 	if audio.epoch != 0 && video.epoch != 0 {
+		if line.sync.began == 0 {
+			line.alignStarts()
+		}
 		line.sync.take(now, video.epoch.Sub(audio.epoch))
 	}
 	e.wantsTrip.Store(audio.mayHavePaused() || video.mayHavePaused())

@@ -250,3 +250,42 @@ func TestACameraThatStartsAfterAPauseOfTheMicrophoneIsInStep(t *testing.T) {
 	}
 	expectOnTimeAndInStep(t, broadcast(pausing(mishap, 2*time.Second), late, clearLink, 0), start+time.Second, 10*ms, splice)
 }
+
+// countingFrom has timestamps that begin at some value.
+func countingFrom(first time.Duration) source {
+	return func(captured time.Duration) (dts, kept time.Duration) { return first + captured, 0 }
+}
+
+func TestTracksWhoseTimestampsStartApartAreSoonFreshAndInStep(t *testing.T) {
+	const s, roundTrip = time.Second, 50 * ms
+	for name, c := range map[string]struct{ audio, video source }{
+		"video by the uptime":          {steadySource, countingFrom(time.Hour)},
+		"sound by the uptime":          {countingFrom(time.Hour), steadySource},
+		"video from the app's start":   {steadySource, countingFrom(10 * s)},
+		"sound from the app's start":   {countingFrom(10 * s), steadySource},
+		"a microphone 500 ms late":     {pausing(0, s/2), steadySource},
+		"a microphone 3.5 s late":      {pausing(0, 3500*ms), steadySource},
+		"a microphone 40 s late":       {pausing(0, 40*s), steadySource},
+		"a camera 20 s late":           {steadySource, pausing(0, 20*s)},
+		"true timestamps, opened late": {func(at time.Duration) (dts, kept time.Duration) { return at - max(0, 5*s-at)*1000, 0 }, steadySource},
+	} {
+		t.Run(name, func(t *testing.T) {
+			all := broadcast(c.audio, c.video, clearLink, roundTrip)
+			expectOnTimeAndInStep(t, all, 45*s, maxSkew, 2*maxSkew)
+			for _, sample := range all {
+				if sample.came > 45*s && sample.age > maxJitter {
+					t.Fatalf("at %v a fresh sample of kind %d is reported as %v old", sample.came, sample.Kind, sample.age)
+				}
+			}
+		})
+	}
+}
+
+// Without a round trip, that is the same as a microphone that opens late.
+func TestSoundThatIsQueuedFromItsStartIsNeverReportedAsYoungerThanItIs(t *testing.T) {
+	for _, s := range broadcast(lookingAhead(steadySource, 5*time.Second), steadySource, clearLink, 0) {
+		if s.age < s.came-s.captured-2*splice {
+			t.Fatalf("a sample that is %v old is reported as %v old", s.came-s.captured, s.age)
+		}
+	}
+}
