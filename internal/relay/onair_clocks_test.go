@@ -11,7 +11,7 @@ import (
 
 // calmShow returns a show whose link loses nothing, and which has run for some seconds.
 func calmShow(t *testing.T, seed uint64) *savedShow {
-	s := newSavedShow(t, seed)
+	s := newShow(t, seed, offerRTX).saved()
 	s.guest.up.loss, s.guest.down.loss = 0, 0
 	s.play(5 * time.Second)
 	return s

@@ -163,3 +163,42 @@ func TestAMutedTailThatIsRepairedAtAReturnStaysOffAir(t *testing.T) {
 		s.returnAfterAnUnmute(s.guest, 300*ms, true)
 	})
 }
+
+// A browser's links go dark, so it visits the standby. The primary fetches the packets that it lost only at the browser's return, and the
+// standby those that it lost at the start of the visit.
+func TestSpeechThatIsLostAroundAMoveLiesInItsPlace(t *testing.T) {
+	t.Parallel()
+	for _, red := range []bool{false, true} {
+		for _, dark := range []struct{ before, after time.Duration }{{300 * ms, 200 * ms}, {300 * ms, 0}, {0, 200 * ms}, {100 * ms, 100 * ms}} {
+			t.Run(fmt.Sprintf("RED %v, %+v", red, dark), func(t *testing.T) {
+				t.Parallel()
+				s := calmShow(t, 1)
+				if s.guest.nameClient("a page"); red {
+					s.repairByAllMeans()
+				}
+				for range 4 {
+					s.guest.up.loss, s.guest.down.loss = 1, 1
+					s.play(dark.before)
+					s.move()
+					s.play(dark.after)
+					s.guest.up.loss = 0
+					s.play(500 * ms)
+					s.guest.down.loss = 0
+					s.play(2 * time.Second)
+					s.move()
+					s.play(3 * time.Second)
+				}
+				s.end()
+				var wrong []time.Duration
+				for id, off := range s.misplaced {
+					if id.speaker == s.guest.id && off.Abs() > 300*ms {
+						wrong = append(wrong, s.guest.captured[id].Sub(epoch), off)
+					}
+				}
+				if len(wrong) > 0 {
+					t.Errorf("%d frames lie out of place, captured at and off by: %v", len(wrong)/2, wrong)
+				}
+			})
+		}
+	}
+}

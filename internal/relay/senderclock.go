@@ -84,6 +84,20 @@ func (c *conn) noteRun(now clock.Time, run *trunk.Run) {
 	}
 }
 
+// noteElsewhere takes a packet that the speaker has sent to the other relay.
+func (c *conn) noteElsewhere(now clock.Time, p *trunk.Packet, replay bool) {
+	if p.Capture.Sub(c.mediaAt) > moveOverlap {
+		c.elsewhere = true
+	}
+	switch {
+	case p.Video || replay:
+	case p.MayBeFresh: // Its timestamps have probably stood still.
+		c.capture.AudioElsewhere(now, now)
+	default:
+		c.capture.AudioElsewhere(now, p.Latest())
+	}
+}
+
 // shareClock passes the bounds of a forwarded packet to the closing connections of the same client. A client whose downlink has
 // died often makes a new connection.
 func (c *conn) shareClock(now clock.Time, p *trunk.Packet) {

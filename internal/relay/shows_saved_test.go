@@ -22,6 +22,8 @@ type savedShow struct {
 	part   feed.Part
 	// These have a bit for each packet of a frame.
 	inTrack, inQuarantine map[frameID]uint8
+	// misplaced is how much later than its capture each frame lies in the track.
+	misplaced map[frameID]time.Duration
 }
 
 func newSavedShow(t *testing.T, seed uint64) *savedShow { return newShow(t, seed).saved() }
@@ -29,6 +31,7 @@ func newSavedShow(t *testing.T, seed uint64) *savedShow { return newShow(t, seed
 // saved gives the show its mixer.
 func (played *show) saved() *savedShow {
 	s := &savedShow{show: played, inTrack: map[frameID]uint8{}, inQuarantine: map[frameID]uint8{}}
+	s.misplaced = map[frameID]time.Duration{}
 	s.keeper.Format = format.Quarantine
 	s.keeper.Seat(s.now.Add(roomLead), new(s.seats))
 	for _, r := range s.relays {
@@ -78,6 +81,8 @@ func (s *savedShow) cut(last bool) {
 			tag, in := readFrameTag(p.Payload), s.inTrack
 			if chunk.Quarantined {
 				in = s.inQuarantine
+			} else {
+				s.misplaced[frameID{tag.Speaker, tag.Video, tag.Frame}] = p.Capture.Add(-roomLead).Sub(tag.Captured)
 			}
 			in[frameID{tag.Speaker, tag.Video, tag.Frame}] |= 1 << tag.Part
 		}

@@ -108,6 +108,12 @@ func (s *savedShow) pauseMicrophone() {
 	s.guest.ahead[rtc.Audio] -= d
 }
 
+func offerRTX(c *cell) {
+	offer := *testOffer
+	offer.Formats.Camera = rtc.StockFormats.Camera
+	c.offer = func() *rtc.Offer { return &offer }
+}
+
 // repairByAllMeans has the guest send its audio with RED, protect its video with FEC, and resend its video as RTX.
 func (s *show) repairByAllMeans() {
 	type plain struct {
@@ -147,9 +153,7 @@ func (s *show) repairByAllMeans() {
 }
 
 func playMischief(t *testing.T, m mischief, seed uint64) {
-	offer := *testOffer
-	offer.Formats.Camera = rtc.StockFormats.Camera
-	s := newShow(t, seed, func(c *cell) { c.offer = func() *rtc.Offer { return &offer } }).saved()
+	s := newShow(t, seed, offerRTX).saved()
 	if s.queues = s.queues && !m.noQueue; m.noMove {
 		s.movedAt = room.Never
 	}
