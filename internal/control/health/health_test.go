@@ -127,6 +127,9 @@ func (r *rig) run(o *observer) {
 	for len(o.socket) > 0 && o.socket[0].arrives <= r.now {
 		o.Hear(r.now, r.now.Sub(o.socket[0].arrives), o.socket[0].Heartbeat)
 		o.socket = o.socket[1:]
+		if slices.ContainsFunc(r.records, func(n ledger.Node) bool { return n.Name == o.self && n.API }) {
+			continue // An API node records no verdict.
+		}
 		states := map[string]ledger.State{}
 		o.Each(func(name string, s Status, _ *heartbeat.Report) { states[name] = s.State })
 		for _, name := range slices.Sorted(maps.Keys(states)) {
@@ -171,6 +174,18 @@ func TestADeadMixerIsDownInHalfASecondWhateverElseFails(t *testing.T) {
 			r.want(170*ms, "mixer-0 down")
 		})
 	}
+}
+
+// The API node sees that the mixer has lost the ledger, but does not act on that.
+func TestAMixerThatOnlyAnAPINodeHearsIsDown(t *testing.T) {
+	r := newRig(t, 3, 3, 3)
+	r.records[2].API, r.records[2].Rev = true, 2
+	for _, o := range r.observers {
+		o.SetNodes(r.records)
+	}
+	r.delay(lost, "mixer-0", "control-0 control-1")
+	r.want(350 * ms)
+	r.want(170*ms, "mixer-0 down")
 }
 
 func TestAFaultOfAnObserverAccusesNobody(t *testing.T) {

@@ -165,9 +165,12 @@ func (s *survey) observeAlone(self string) bool {
 	return own.State == ledger.Down
 }
 
-// agreed reports whether every other control node in touch finds t's heartbeats missing or delayed too.
+// agreed reports whether every other control node in touch finds t's heartbeats missing or delayed too. One that still hears t is
+// left to judge it. An API node records no verdict, so it has no such say.
 func (s *survey) agreed(t *track) bool {
-	return !slices.ContainsFunc(s.peers, func(peer *track) bool { return peer != t && !slices.Contains(peer.report.View.Overdue, t.Name) })
+	return !slices.ContainsFunc(s.peers, func(peer *track) bool {
+		return peer != t && !peer.API && !slices.Contains(peer.report.View.Overdue, t.Name)
+	})
 }
 
 // observeSilence starts the observations of one role's nodes.
