@@ -153,7 +153,10 @@ func describeDisks(nodes []*cell.Node) string {
 
 // describeDisk returns nil for a node that keeps nothing on a disk.
 func (c *Controller) describeDisk(m *cell.Node) *api.Disk {
-	if m.Report.DiskSize == 0 {
+	switch {
+	case m.Report.DiskSize == 0 && m.Report.DiskFails: // A dead disk does not even tell its size.
+		return &api.Disk{State: api.DiskFull, Fill: 1}
+	case m.Report.DiskSize == 0:
 		return nil
 	}
 	d := &api.Disk{State: api.DiskOK, Fill: c.diskFill(m), FreeBytes: m.Report.DiskFree, FreeInodes: m.Report.InodesFree}
