@@ -8,13 +8,13 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 |---|---|---|---|
 | [Relay](#relay) | 6 | 6 | 120 |
 | [Mixer](#mixer) | 1 | 1 | 67 |
-| [Control](#control) | 7 | 1 | 146 |
+| [Control](#control) | 7 | 1 | 148 |
 | [Ledger](#ledger) | 4 | 1 | 37 |
-| [Store](#store) | 0 | 2 | 74 |
+| [Store](#store) | 0 | 2 | 78 |
 | [Edge](#edge) | 1 | 1 | 41 |
 | [Clients](#clients) | 2 | 0 | 50 |
-| [Operation](#operation) | 0 | 0 | 20 |
-| [Tests](#tests) | 4 | 0 | 19 |
+| [Operation](#operation) | 0 | 0 | 22 |
+| [Tests](#tests) | 4 | 0 | 20 |
 
 ## Relay
 
@@ -322,6 +322,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A recovered cell forgot its refusal, and opened a second room](a-recovered-cell-forgot-its-refusal.md)
 - [A recovered cell outran its own record](a-recovered-cell-outran-its-record.md)
 - [A recovery forgot the keys that had been handed over](a-recovery-forgot-handed-over-keys.md)
+- [A recovery lost undelivered events, rooms' metadata and guests' names](a-recovery-lost-what-only-the-ledger-had.md)
 - [A refusal of a room as too soon never passed](a-refusal-as-too-soon-never-passed.md)
 - [A refused opening's key answered for other terms](a-refused-key-answered-for-another-body.md)
 - [A refused WHIP offer made a join and a leave](a-refused-whip-offer-made-events.md)
@@ -350,6 +351,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A webhook's timestamp stayed wrong after the clocks were corrected](a-webhooks-timestamp-stayed-wrong.md)
 - [A WHIP session's Location refused its own parameter](a-whip-location-refused-its-own-session.md)
 - [Admission underpriced stock clients, and counted neither steal nor restreams](admission-counted-too-little.md)
+- [An API node kept a mixer up that no member could reach](an-api-node-kept-a-cut-off-mixer-up.md)
 - [An ask that was repeated from another address happened twice](an-ask-from-another-address-happened-twice.md)
 - [An encoder that never connected freed the seat of the client on air](an-encoder-that-never-connected-freed-the-seat.md)
 - [An end just after a relay's death loses the half second before it](an-end-just-after-a-relays-death.md)
@@ -485,6 +487,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A long-lost pack keeps an upgraded store unready](a-long-lost-pack-and-an-upgrade.md)
 - [A lost index page hid the parts that a backup had](a-lost-index-page-hid-sound-parts.md)
 - [A node with a store's name displaced it, and the cell announced with one copy](a-namesake-displaced-a-store.md)
+- [A pack that came back stayed given up](a-pack-that-came-back-stayed-given-up.md)
 - [A recovered cell of three stores announced parts that were on one disk](a-recovered-cell-announced-with-one-copy.md)
 - [A recovery brought retired stores back](a-recovery-brought-retired-stores-back.md)
 - [A recovery dropped what only a cut-off relay held](a-recovery-dropped-what-a-cut-off-relay-held.md)
@@ -496,11 +499,13 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A recovery lost video that was delayed just after the feed's end](a-recovery-lost-delayed-video.md)
 - [A recovery shut out the empty stores that it had used](a-recovery-shut-out-its-empty-stores.md)
 - [A recovery through a mixer's host of S3 left the cell waiting](a-recovery-through-a-mixers-host.md)
+- [A refilled store said that it was whole while it lacked packs](a-refilled-store-said-that-it-was-whole.md)
 - [A store that was still refilling said that it had all its packs](a-refilling-store-said-it-was-whole.md)
 - [A rehearsal's end was a deletion with no record](a-rehearsals-end-had-no-record.md)
 - [A store that made its folder again had no lock on it](a-remade-folder-had-no-lock.md)
 - [A replica passed for the bucket](a-replica-passed-for-the-bucket.md)
 - [A second recovery changed a recording that the first had served](a-second-recovery-changed-a-recording.md)
+- [A show without its first part could not be played at all](a-show-without-its-first-part-could-not-be-played.md)
 - [A skip put a speaker's track out of step](a-skip-put-a-track-out-of-step.md)
 - [After an outage of two stores, the third could never be drained](a-store-could-never-be-drained.md)
 - [On S3, a store deleted announced segments after the control disks were restored](a-store-deleted-segments-from-s3-after-a-restore.md)
@@ -534,6 +539,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [`kiteline recover` did not report a lost part if a refused one had its number](recover-missed-a-lost-part-with-a-refused-twin.md)
 - [`kiteline recover` went on without two stores, and without `--force`](recover-went-on-without-two-stores.md)
 - [Requests that S3 never answered stretched an outage, and speech was lost](requests-that-s3-forgot.md)
+- [S3 was taken to answer as an idle Ceph does](s3-was-taken-to-answer-as-ceph-does.md)
 - [Stamps were written more often than some object stores allow](stamps-outran-an-object-stores-limit.md)
 - [Stores that were restored under a living ledger were never whole](stores-restored-under-a-living-ledger.md)
 - [Stores that turned up after a recovery were adopted silently](stores-that-turned-up-were-adopted-silently.md)
@@ -659,8 +665,10 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 **Closed**
 
+- [A dead disk left the status](a-dead-disk-left-the-status.md)
 - [A displaced node stayed out after its namesake was stopped](a-displaced-node-never-returned.md)
 - [A live member could not be replaced under its name](a-members-successor-was-refused-its-name.md)
+- [A recovery took the bucket of another cell](a-recovery-took-another-cells-bucket.md)
 - [Only a log line showed that a relay's disk took no speech](a-relays-disk-was-not-watched.md)
 - [A rotation with a repeated or missed step kept the old secret](a-rotation-kept-the-old-secret.md)
 - [A rotation replaced the secret's link](a-rotation-replaced-the-secrets-link.md)
@@ -698,6 +706,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A test's receiver refused lawful retries](a-test-receiver-refused-lawful-retries.md)
 - [A test took the frames around a room's end for a leak](a-test-took-a-rooms-end-for-a-leak.md)
 - [A test's lossless link lost and queued packets](a-tests-link-lost-and-queued-packets.md)
+- [A test's short wait for lost stores also covered a ledger's start](a-tests-short-wait-covered-a-ledgers-start.md)
 - [A test heard a kicked speaker who was not there](click-heard-as-a-kicked-speaker.md)
 - [Four tests of the speakers' path had been made easier](tests-that-were-made-easier.md)
 - [The browsers' benchmark wanted another test's port](the-benchmark-took-another-tests-port.md)
