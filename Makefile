@@ -65,19 +65,19 @@ unit: untimed timed members sim ## Test the packages, under the race detector, a
 # With fewer packages at once than there are cores, the slowest get on although they share those cores.
 # The timeout is only for a hang. At idle priority the relay's tests take 15 minutes, and have taken 21 on a slow host.
 untimed: tools $(WEB_TOOLS)
-	go test -race -timeout 60m -p $$(($$(nproc) / 2 + 1)) $$(go list $(SLOWEST) $(PACKAGES) | grep -vxF "$$(go list $(TIMED) ./internal/ledger/member ./internal/sim)")
+	go test -count 1 -race -timeout 60m -p $$(($$(nproc) / 2 + 1)) $$(go list $(SLOWEST) $(PACKAGES) | grep -vxF "$$(go list $(TIMED) ./internal/ledger/member ./internal/sim)")
 	cd web && npm test
 
 timed: tools
-	go test -race -timeout 30m -p 1 $(TIMED)
+	go test -count 1 -race -timeout 30m -p 1 $(TIMED)
 
 # It times real members of the ledger.
 members:
-	go test -race -timeout 30m ./internal/ledger/member
+	go test -count 1 -race -timeout 30m ./internal/ledger/member
 
 # It has one thread to a seed, and the detector would make it ten times slower.
 sim:
-	go test -timeout 30m ./internal/sim
+	go test -count 1 -timeout 30m ./internal/sim
 
 compile:
 	go list -race -export -test $(PACKAGES) >/dev/null
