@@ -45,6 +45,39 @@ func TestHostsWhoRewriteTheLargestMetadataDoNotFillTheSmallestControlDisks(t *te
 	}
 }
 
+// Each message rewrites its room's record, which holds all that the feed has yet to save.
+//
+//e2e:cores 2
+func TestTimedMessagesDoNotFillTheSmallestControlDisks(t *testing.T) {
+	t.Parallel()
+	c := planCell(t)
+	c.flagControl("--seat-timeout=0", "--node-rooms=100")
+	onSmallDisks(t, space.Amount{Bytes: 256 << 20, Inodes: 20_000}, c.ofRole(ledger.Control))
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	var rooms []api.CreatedRoom
+	for range 20 {
+		rooms = append(rooms, await(t, "a room", c.openWithoutID))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 12*time.Second)
+	defer cancel()
+	var hosts sync.WaitGroup
+	var taken atomic.Int64
+	for i, r := range rooms {
+		hosts.Go(func() {
+			keepCalling(ctx, 35*time.Millisecond, func() {
+				if _, err := c.operator.Via(i%len(c.API)).As(r.HostToken).SendMessage(ctx, r.ID, strings.Repeat("x", room.MaxMessage)); err == nil {
+					taken.Add(1)
+				}
+			})
+		})
+	}
+	hosts.Wait()
+	if _, err := c.openWithoutID(); err != nil || taken.Load() < 200 {
+		t.Errorf("after %d messages, an opening gets %v", taken.Load(), err)
+	}
+}
+
 //e2e:cores 2
 func TestRoomsWithAThousandBansDoNotFillTheSmallestControlDisks(t *testing.T) {
 	t.Parallel()

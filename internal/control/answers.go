@@ -194,6 +194,7 @@ func (u *update) withinBudget(c ledger.Caller, class string) bool {
 
 // record adds an answer to what will be written, and charges it to the budgets.
 func (u *update) record(q ledger.Question, class string, side ledger.Side, a ledger.Answer) {
+	u.payers = append(u.payers, payer{u.ID, class})
 	if u.Tally.Classes == nil {
 		u.Tally.Classes = map[string]ledger.Rate{}
 	}

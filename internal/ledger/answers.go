@@ -176,6 +176,9 @@ type Tally struct {
 	Raised map[string]int `json:"raised,omitempty"`
 	// ParticipantBytes is the size of the room's list of participants, in bytes.
 	ParticipantBytes int `json:"participant_bytes,omitempty"`
+	// Added is how many bytes the room's changes have put under keys of their own, such as its details and its log of on-air times.
+	// It never falls, though some of those are deleted again. A node of format 9 drops it, which only restarts the count.
+	Added int `json:"added,omitempty"`
 	// Backlog is what the webhook has yet to accept.
 	Backlog Backlog `json:"backlog,omitempty"`
 }
@@ -196,6 +199,12 @@ type Sessions struct {
 type Generation struct {
 	Number int `json:"number,omitempty"`
 	Count  int `json:"count,omitempty"`
+}
+
+// Bytes returns about how much of the ledger's database the room's changes take for as long as it lives, or more.
+func (t Tally) Bytes() int {
+	const perAnswer = 300 // with its key, and what etcd adds
+	return perAnswer*t.Kept() + t.Added
 }
 
 // Kept returns about how many answers the room has.
@@ -260,8 +269,9 @@ func (f *File) learnList(e Entry) error {
 }
 
 // remember returns the steps that write the decisions, the accounts, the webhook's events and the tally.
-func (a *Amendment) remember() []Op {
+func (a *Amendment) remember(added int) []Op {
 	steps, tally := a.traces(), a.Tally
+	tally.Added += added
 	for _, d := range a.Decisions {
 		steps = append(steps, PutJSON(d.keyIn(d.Side, tally.Sides[d.Side].Number), d.Answer))
 		tally.Sides[d.Side].Count++

@@ -297,12 +297,10 @@ func (a *Amendment) txn() Txn {
 		t.Then = append(t.Then, keepDetails(a.ID, nil, &a.Seats.Identities, a.Details)...)
 		return t
 	}
-	t := Txn{
-		If:   []Compare{Unchanged(SeatsKey(a.ID), a.SeatsRev), Unchanged(tallyKey(a.ID), a.TallyRev)},
-		Then: a.remember(),
-	}
+	t := Txn{If: []Compare{Unchanged(SeatsKey(a.ID), a.SeatsRev), Unchanged(tallyKey(a.ID), a.TallyRev)}}
+	var seats []Op
 	if a.Reseated {
-		t.Then = append(t.Then, PutJSON(SeatsKey(a.ID), a.Seats))
+		seats = []Op{PutJSON(SeatsKey(a.ID), a.Seats)}
 		t.Then = append(t.Then, logAir(a.ID, a.version, &a.Seats)...)
 		t.Then = append(t.Then, fileLooks(a.ID, &a.Seats.FiledLooks)...)
 		t.Then = append(t.Then, deleteUnaired(a.ID, &a.Seats)...)
@@ -311,6 +309,7 @@ func (a *Amendment) txn() Txn {
 		t.Then = append(t.Then, keepDetails(a.ID, &a.identities, &a.Seats.Identities, a.Details)...)
 		t.Then = append(t.Then, logParticipants(a.ID, a.Participants)...)
 	}
+	t.Then = slices.Concat(a.remember(Txn{Then: t.Then}.Size()), seats, t.Then)
 	if a.Revocations {
 		t.Then = append(t.Then, Put(RevocationKey(a.ID), nil))
 	}

@@ -120,6 +120,14 @@ func (c *Controller) ledgerLimit() limit {
 // LedgerIsShort reports whether the control nodes' disks are too full for another room.
 func (c *Controller) LedgerIsShort() bool { return c.ledgerLimit().taken >= 1 }
 
+// LedgerIsTight reports whether a member of the ledger has under a fifth of its disk free beside its reserves.
+// On the smallest disks, one more step of the database's growth would close admission.
+func (c *Controller) LedgerIsTight() bool {
+	return slices.ContainsFunc(withDisks(c.cell.Available(ledger.Control), inBytes), func(m *cell.Node) bool {
+		return m.Report.DiskFree < m.Report.DiskSize/5
+	})
+}
+
 // LedgerDisk returns the size in bytes of the smallest disk of the ledger's members, or 0 if none is known.
 func (c *Controller) LedgerDisk() (least int64) {
 	for _, m := range withDisks(c.cell.Nodes(ledger.Control), inBytes) {

@@ -67,7 +67,7 @@ func (m *Member) shrinkDatabase(e *etcd) bool {
 	}
 	spare, size := m.Space()
 	free, _, _ := space.Of(m.cfg.Dir)
-	if short := spare.Bytes < size.Bytes/10 || testHookDiskIsShort; !short || free.Bytes < 2*databaseStep || e.verify() != nil {
+	if short := spare.Bytes < size.Bytes/5 || testHookDiskIsShort; !short || free.Bytes < 2*databaseStep || e.verify() != nil {
 		return true
 	}
 	was, began := db.Size(), time.Now()
