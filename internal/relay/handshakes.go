@@ -39,7 +39,7 @@ func (c *conn) receiveDTLS(now clock.Time, d rtc.Datagram) count {
 	if !c.admitSetup(now, len(d.Data)) {
 		return countFlood
 	}
-	c.addr = d.Addr
+	c.follow(now, d.Addr)
 	switch {
 	case c.handshake != nil && !c.handshake.Feed(d.Data):
 		return countFlood

@@ -127,6 +127,12 @@ func (c Checker) Append(b []byte, id Transaction) []byte {
 	return be.AppendUint32(b, fingerprint)
 }
 
+// TransactionOf returns the transaction of a STUN message, which may be forged.
+func TransactionOf(b []byte) (id Transaction, ok bool) {
+	const start = 8
+	return id, copy(id[:], b[min(start, len(b)):]) == len(id)
+}
+
 // Checked returns the transaction that b answers, if it is an authentic success.
 func Checked(b []byte, theirs Credentials) (Transaction, bool) {
 	m := newMessage(b)
