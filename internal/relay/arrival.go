@@ -68,7 +68,10 @@ func (c *conn) stampForMixers(now clock.Time, p *trunk.Packet, ssrc uint32, unst
 	if !p.Unbounded && !c.muxed {
 		queued = min(queued, earliest)
 	}
-	p.MayBeFresh = !p.Video && c.capture.MayBeFresh(now, p.Time, p.Bounds)
+	// If we may have missed a revocation, the mixer judges the packet by its upper bound. Timestamps that have stood still make that bound
+	// too early, so late audio must wait for a prompt packet to confirm it.
+	unconfirmed := c.room.mayBeLost() && !p.Unbounded && now.Sub(p.Latest()) > stallSign
+	p.MayBeFresh = !p.Video && (unconfirmed || c.capture.MayBeFresh(now, p.Time, p.Bounds))
 	if delay := c.capture.LipSync(kindOf(p)); delay > 0 {
 		p.Capture, p.Postponed = p.Capture.Add(delay), trunk.PostponedBy(delay)
 	} else if p.Video && !c.muxed {

@@ -90,19 +90,19 @@ func (s *newsShow) loseRoom() {
 }
 
 // pause stops a relay's loop, which then salvages what has waited in its socket, and only then hears the news.
-func (s *newsShow) pause() {
-	relay := s.random.IntN(2)
+func (s *newsShow) pause(relay int, d time.Duration) {
 	r, paused := s.relays[relay], s.now
 	spy := r.spy
 	var socket []func()
 	resume := func() {
-		r.dead, r.spy = false, spy
+		r.dead, r.spy, r.core.outOfTouch = false, spy, true
 		for _, salvage := range socket {
 			salvage()
 		}
+		r.core.outOfTouch = false
 		r.core.skipForListeners(s.now, paused)
 	}
-	if s.deafen("pause", relay, s.between(longPause, 4*time.Second), resume) {
+	if s.deafen("pause", relay, d, resume) {
 		r.dead, r.spy = true, func(e *end, data []byte) {
 			arrived, d := s.now, rtc.Datagram{Addr: e.addr, Data: slices.Clone(data)}
 			spy(e, data)
@@ -145,7 +145,7 @@ func (s *newsShow) act() {
 	case 2:
 		s.loseRoom()
 	case 3:
-		s.pause()
+		s.pause(s.random.IntN(2), s.between(longPause, 4*time.Second))
 	case 4:
 		s.offer(s.at)
 	default:
@@ -188,7 +188,7 @@ func playNews(t *testing.T, seed uint64) {
 
 func TestNoLateNewsOrLostRoomLosesOrLeaksAFrame(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{300_053, 300_434} // These have lost video.
+	seeds := []uint64{300_053, 300_434, 301_341} // These have lost or leaked.
 	for n := range *showSeeds / 2 {
 		seeds = append(seeds, 300_000+n)
 	}
@@ -197,5 +197,55 @@ func TestNoLateNewsOrLostRoomLosesOrLeaksAFrame(t *testing.T) {
 			t.Parallel()
 			playNews(t, seed)
 		})
+	}
+}
+
+// A browser's audio timestamps stand still while it sends to the other relay. Its first packets after a return therefore look like
+// a stalled link's, from before it left. The relay that they return to has missed both the mute and the browser's absence.
+func TestARelayThatHasStoodStillDatesNoMutedSpeechBeforeTheMute(t *testing.T) {
+	t.Parallel()
+	for _, stoodStill := range []time.Duration{1200 * ms, 1500 * ms, 4 * time.Second} {
+		s := &newsShow{savedShow: newShow(t, 1).saved()}
+		s.move()
+		s.play(500 * ms)
+		s.pause(primary, 2*time.Second+stoodStill)
+		s.play(time.Second)
+		s.write(func() { s.toggle(room.Mute, room.Unmute, s.guest) })
+		muted := s.now
+		s.play(time.Second)
+		s.move()
+		s.play(stoodStill + 8*time.Second)
+		s.expectNothingLost()
+		s.cut(false)
+		s.cut(true)
+		if in, _ := s.tracked(muted.Add(room.NoticeTime), s.now); in > 0 {
+			t.Errorf("after a pause of %v more, the track has %d frames from under the mute", stoodStill, in)
+		}
+	}
+}
+
+// No prompt packet follows the backlog at that relay, so only the copies that it dates later can prove the backlog's age.
+func TestABacklogThatARelayForwardsWhileItIsCutOffReachesItsTrack(t *testing.T) {
+	t.Parallel()
+	s := &newsShow{savedShow: newShow(t, 2).saved()}
+	s.guest.up.loss = 0
+	s.play(3 * time.Second)
+	s.relays[primary].core.outOfTouch, s.relays[primary].deafUntil = true, never
+	stalled := s.now
+	s.guest.stall(8 * time.Second)
+	s.play(4 * time.Second)
+	s.write(func() { s.toggle(room.Mute, room.Unmute, s.guest) })
+	muted := s.now
+	s.play(time.Second)
+	s.guest.answersRequests(s.guest.active)
+	s.move()
+	s.play(room.LongestStall + 5*time.Second)
+	s.cut(false)
+	s.cut(true)
+	if in, out := s.tracked(stalled, muted.Add(-1500*ms)); out > 0 {
+		t.Errorf("the track lacks %d of %d frames from before the mute", out, in+out)
+	}
+	if in, _ := s.tracked(muted.Add(room.NoticeTime), s.now); in > 0 {
+		t.Errorf("the track has %d frames from under the mute", in)
 	}
 }

@@ -107,7 +107,7 @@ func (f *flow) add(p *packet, whole *trunk.Packet, overtaken bool, from *blocks)
 // addDuplicate takes another copy of packet i. One that brings the slack which the first lacked still counts as evidence.
 func (f *flow) addDuplicate(i int, p *packet, whole *trunk.Packet, from *blocks) {
 	held := &f.packets[i]
-	dates := whole.Straggler && f.At(i).Unbounded && (held.unproven || held.settledIn == open && !held.mixed)
+	dates := whole.Straggler && (f.At(i).Unbounded || held.mayBeFresh) && (held.unproven || held.settledIn == open && !held.mixed)
 	if !dates && (held.slack != 0 || p.slack.Earliest(whole) == 0) {
 		return
 	}

@@ -182,7 +182,7 @@ func (k *Keeper) sortRun(b *Block, at int) {
 			seq: whole.Seq, time: whole.Time, latest: whole.Latest(), seen: k.now, block: b, run: uint16(at), record: uint16(record),
 			settledIn: settledIn, savedIn: open, asked: k.recall.asked, slack: run.slack,
 			key: whole.Key, marker: whole.Marker, padding: len(whole.Payload) == 0, mayBeFresh: whole.MayBeFresh,
-			unproven: run.saved && whole.Unbounded && !whole.Straggler,
+			unproven: run.saved && (whole.Unbounded || whole.MayBeFresh) && !whole.Straggler,
 		}, &whole, whole.Video && (whole.Straggler || run.farReplay), &k.blocks)
 		record += size
 	}

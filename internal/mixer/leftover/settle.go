@@ -71,7 +71,8 @@ func (s *settlement) settle(f *flow) {
 			return
 		}
 		if verdict != room.OnAir {
-			p.unproven = f.At(i).Unbounded && !f.Stream.Quarantined() || p.slack == 0 && s.onAirWith(trunk.SlackOf(0), f, i, interval)
+			undated := (f.At(i).Unbounded || p.mayBeFresh) && !f.Stream.Quarantined()
+			p.unproven = undated || p.slack == 0 && s.onAirWith(trunk.SlackOf(0), f, i, interval)
 		}
 		p.settledIn = part
 	}
