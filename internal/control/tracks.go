@@ -110,7 +110,7 @@ func (s *server) recordingOf(ctx context.Context, id room.ID) (*track.Recording,
 		return nil, tracksUnreadable(id, err)
 	case found:
 		head.AddAddenda(addenda...)
-		return &track.Recording{Head: &head, Addenda: head.Addenda, Read: s.tracks.read, GivenUp: s.givenUp(ctx)}, nil
+		return &track.Recording{Head: &head, Addenda: head.Addenda, Read: s.tracks.read, GivenUp: s.givenUp(ctx, &head)}, nil
 	}
 	// A room has no head until a mixer claims it.
 	if refusal := s.catchUp(ctx); refusal != nil {
@@ -122,8 +122,8 @@ func (s *server) recordingOf(ctx context.Context, id room.ID) (*track.Recording,
 }
 
 // givenUp returns a [track.Recording.GivenUp]. It may be called after ctx has ended, in a download.
-func (s *server) givenUp(ctx context.Context) func(feed.PackID) bool {
-	packs := bucket.NewGivenUp(s.ledger, s.tracks.bucket)
+func (s *server) givenUp(ctx context.Context, head *feed.Head) func(feed.PackID) bool {
+	packs := bucket.NewGivenUp(s.ledger, s.tracks.bucket).For(head)
 	return func(id feed.PackID) bool {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 		defer cancel()

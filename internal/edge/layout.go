@@ -224,7 +224,7 @@ func (ls *layouts) locate(ctx context.Context, head *feed.Head, from, to feed.Pa
 	}
 	locateOne := locatePart
 	if ls.givenUp != nil {
-		locateOne = skippingLost(ctx, ls.givenUp())
+		locateOne = skippingLost(ctx, ls.givenUp().For(head))
 	}
 	// The last parts are in no page, and each takes two reads of its own. So they go first, one to a locator.
 	for end, paged := to, head.Next-feed.Part(len(head.Recent)); end > from; {

@@ -69,3 +69,20 @@ func TestAPackThatHasReturnedWithItsStoreIsNeitherAGapNorGivenUp(t *testing.T) {
 		t.Error("the pack is lost a second time, and no store misses it")
 	}
 }
+
+func TestAmongTooManyMissingPacksToListAGappedRecordingGoesOnPastThoseThatAreAbsent(t *testing.T) {
+	c, ctx := newCell(t, 3), t.Context()
+	c.save(2)
+	c.converge(three)
+	lost, held := c.refs[0].Pack, c.refs[1].Pack
+	for _, m := range c.stores {
+		c.must(m.disk.Delete(lost))
+	}
+	c.must(ledger.CloseWriter(ctx, c.kv, ledger.Writer{ID: writer, Settled: 2, Missing: []ledger.Span{{To: 2, Merged: true}}}))
+	for _, gapped := range []bool{false, true} {
+		givenUp := bucket.NewGivenUp(c.kv, c.client).For(&feed.Head{Gapped: gapped})
+		if givenUp.Lost(ctx, lost) != gapped || givenUp.Lost(ctx, held) {
+			t.Errorf("for a recording that the recovery found gapped (%v), the wrong packs are lost", gapped)
+		}
+	}
+}

@@ -19,7 +19,7 @@ A store takes nothing out of an eraser's records. An eraser notes a pack as abse
 **Cost.** Each request for a recording with gaps works out its layout again, from index pages that are mostly cached, and asks once more for each lost pack. On disks it fails while two stores do not answer.
 A recovery on S3 writes one object for every 1,024 packs, and lists their records.
 
-**What is left.** On disks a writer has at most 1,000 runs of missing packs. Beyond that they are merged and none is given up, so those downloads fail, while the segments that are left are served.
+On disks a writer has at most 1,000 runs of missing packs, and more are merged into one. No download used to get past any of those. That of a recording which the recovery found gapped now goes by the stores' lists.
 
 **Test.** `TestAPackThatHasReturnedToTheBucketIsNeitherAGapNorGivenUp` and `TestAPackThatHasReturnedWithItsStoreIsNeitherAGapNorGivenUp` in `internal/store`. `TestADownloadLosesItsGapAsSoonAsThePartIsBack` in `internal/edge`.
 `TestARecoveryThatFindsAPackWithdrawsEveryRecordOfItsAbsence` and `TestTheLostLastPacksOfAMixerThatWasReplacedAreGivenUp` in `internal/recording/recovery`.

@@ -20,6 +20,7 @@ import (
 type GivenUp struct {
 	ledger ledger.KV
 	bucket Bucket
+	gapped bool
 
 	writers  memo[struct{}, []ledger.Writer]
 	records  memo[pack.Range, []ledger.Span] // on S3
@@ -37,6 +38,13 @@ func (m *memo[K, V]) get(question K, ask func() (V, error)) (V, error) {
 // NewGivenUp returns the GivenUp of a cell's ledger and bucket.
 func NewGivenUp(kv ledger.KV, b Bucket) *GivenUp { return &GivenUp{ledger: kv, bucket: b} }
 
+// For makes g the GivenUp of one recording, before its first use, and returns it. If a recovery has missed too many packs to list them,
+// only a recording that it found gapped goes on past those that are absent.
+func (g *GivenUp) For(head *feed.Head) *GivenUp {
+	g.gapped = head.Gapped
+	return g
+}
+
 // Has reports whether a recovery is known not to have found a pack. The pack may have turned up since.
 func (g *GivenUp) Has(ctx context.Context, id feed.PackID) (bool, error) {
 	writers, err := g.writers.get(struct{}{}, func() ([]ledger.Writer, error) { return ledger.Writers(ctx, g.ledger) })
@@ -48,7 +56,15 @@ func (g *GivenUp) Has(ctx context.Context, id feed.PackID) (bool, error) {
 	if s3, ok := g.bucket.(*S3); ok {
 		w.Missing, err = g.records.get(packRange, func() ([]ledger.Span, error) { return s3.givenUp(ctx, packRange) })
 	}
+	if disks, ok := g.bucket.(*Disks); ok && g.gapped && w.Misses(id.Seq) && !w.SurelyMisses(id.Seq) {
+		return g.onNoStore(ctx, disks, id)
+	}
 	return w.SurelyMisses(id.Seq), err
+}
+
+func (g *GivenUp) onNoStore(ctx context.Context, d *Disks, id feed.PackID) (bool, error) {
+	held, err := g.listings.get(pack.RangeOf(id), func() ([]uint64, error) { return d.listAll(ctx, pack.RangeOf(id)) })
+	return err == nil && !slices.Contains(held, id.Seq), err
 }
 
 // Lost reports whether a recovery has not found a pack, and the bucket says that it still lacks the pack.
@@ -61,8 +77,8 @@ func (g *GivenUp) Lost(ctx context.Context, id feed.PackID) bool {
 	case *S3:
 		return b.lacks(ctx, id)
 	case *Disks:
-		held, err := g.listings.get(pack.RangeOf(id), func() ([]uint64, error) { return b.listAll(ctx, pack.RangeOf(id)) })
-		return err == nil && !slices.Contains(held, id.Seq)
+		absent, _ := g.onNoStore(ctx, b, id)
+		return absent
 	default:
 		return true // It cannot be asked.
 	}
