@@ -149,9 +149,12 @@ func (f *folder) busyFor() time.Duration {
 	return 0
 }
 
+// DiskHangs reports whether a save of the superblock has been waiting for the disk for as long as the node may go without one.
+func (n *Node) DiskHangs() bool { return n.folder != nil && n.folder.busyFor() > ledgerLostAfter }
+
 // DiskFails reports whether the superblock, which is saved every second, shows the node's disk to refuse writes or to hang.
 func (n *Node) DiskFails() bool {
-	return n.folder != nil && (n.folder.failed.Load() || n.folder.busyFor() > ledgerLostAfter)
+	return n.folder != nil && n.folder.failed.Load() || n.DiskHangs()
 }
 
 // save makes a superblock durable. After an error, superblock returns the new one all the same.

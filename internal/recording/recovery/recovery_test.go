@@ -43,6 +43,8 @@ type cell struct {
 	now       clock.Time
 	// serving says that the stores can write to a ledger.
 	serving atomic.Bool
+	// hung says that the stores know their disks to hang.
+	hung atomic.Bool
 	// format1 leaves the checkpoints unrecognizable, as if an older build had written the packs.
 	format1 bool
 }
@@ -62,7 +64,7 @@ func newCell(t testing.TB) *cell {
 	c.do(ledger.PutIdentity(c.superblock.Identity))
 	for range 3 {
 		dir, mux := t.TempDir(), http.NewServeMux()
-		serveDisk(mux, dir)
+		serveDisk(mux, dir, c.hung.Load)
 		mux.HandleFunc("GET /stamp/renewed", func(w http.ResponseWriter, _ *http.Request) {
 			if !c.serving.Load() {
 				w.WriteHeader(http.StatusServiceUnavailable)

@@ -189,11 +189,11 @@ const (
 // ServeDisk lets `kiteline recover` and a [Finisher] read the packs in a store's folder, and add new ones.
 // It needs no ledger, and touches nothing in the folder until it is asked to.
 func ServeDisk(n *node.Node) error {
-	serveDisk(n.Mesh.Mux, n.Dir)
+	serveDisk(n.Mesh.Mux, n.Dir, n.DiskHangs)
 	return nil
 }
 
-func serveDisk(mux *http.ServeMux, dir string) {
+func serveDisk(mux *http.ServeMux, dir string, hangs func() bool) {
 	d := disk.ReadOnly(dir)
 	writable := sync.OnceValues(func() (*disk.Disk, error) { return disk.Open(dir, 0) })
 	// handle adds a route, whose errors are answered with the status failure.
@@ -228,7 +228,11 @@ func serveDisk(mux *http.ServeMux, dir string) {
 		return asJSON(packRanges, err)
 	})
 	handle("GET /shelves/{writer}/{seq}", http.StatusInternalServerError, func(r request) ([]byte, error) {
-		return asJSON(d.List(pack.RangeOf(r.pack())))
+		list := func() ([]byte, error) { return asJSON(d.List(pack.RangeOf(r.pack()))) }
+		if r.pack() == (feed.PackID{}) && hangs() { // A walk begins with this, and every feed waits for a cold start's.
+			return atOnceOrNever(list)
+		}
+		return list()
 	})
 	handle("GET /packs/{writer}/{seq}/tail/{size}", statusUnreadable, func(r request) ([]byte, error) {
 		return d.Tail(r.pack(), r.size())
@@ -251,6 +255,23 @@ func serveDisk(mux *http.ServeMux, dir string) {
 		}
 		return nil, d.PutUrgent(r.pack(), data)
 	})
+}
+
+// atOnceOrNever is for a read from a disk whose writes hang. Some such disks can still be read, and a cold start may need them.
+func atOnceOrNever(read func() ([]byte, error)) ([]byte, error) {
+	var data []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		data, err = read()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return data, err
+	case <-time.After(ledger.ProbeInterval):
+		return nil, errors.New("its disk hangs")
+	}
 }
 
 func asJSON(v any, err error) ([]byte, error) {

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -263,4 +264,23 @@ func TestAMixerKeepsItsBacklogWhenItsCommitsAreFinishedForIt(t *testing.T) {
 	}
 	c.settle()
 	c.wantLive("red", "abcdefg")
+}
+
+func TestAColdStartWaitsForNoStoreThatKnowsItsReadsToHang(t *testing.T) {
+	c := newCell(t)
+	c.publish("red", "ab")
+	c.hung.Store(true)
+	walk := func() error { return c.sources[0].Walk(t.Context(), spans{}, func(feed.PackID) {}) }
+	for walk() != nil { // Only its writes hang, so it answers unless this machine is very busy.
+		check(t.Context().Err())
+	}
+	overflow := filepath.Join(c.dirs[0], "packs", "overflow.zip")
+	check(syscall.Mkfifo(overflow, 0o600)) // Opening it hangs.
+	defer func() {
+		defer must(os.OpenFile(overflow, os.O_RDWR, 0)).Close()
+		check(os.Remove(overflow))
+	}()
+	if err := walk(); err == nil || !strings.Contains(err.Error(), "its disk hangs") {
+		t.Errorf("the store answers %v", err)
+	}
 }
