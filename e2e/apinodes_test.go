@@ -3,14 +3,17 @@ package e2e
 import (
 	"bytes"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
 // streamsAt counts the signaling streams at some control nodes.
@@ -83,4 +86,29 @@ func TestSignalingLeavesTheMembersWhileAnAPINodeIsUp(t *testing.T) {
 		return c.operator.ChangeMembers(t.Context(), api.MemberChange{Add: apiNodes[0].name})
 	})
 	eventually(t, "the new member's streams to leave", func() bool { return streamsAt(apiNodes[1]) == clients })
+}
+
+//e2e:shared 3
+func TestAPINodesNeitherBlockNorMissARecovery(t *testing.T) {
+	c := planCell(t)
+	members := c.ofRole(ledger.Control)
+	plain, demoted := c.add(ledger.Control), c.add(ledger.Control)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	c.run("node add " + demoted.name)
+	c.run("node demote " + demoted.name)
+	id, announced := c.recordShow(2)
+	eventually(t, "the API nodes to have no log", func() bool {
+		logs := must(filepath.Glob(filepath.Join(demoted.dir, "ledger", "life-*")))
+		return len(logs) == 0 && !c.superblockOf(plain).HoldsLog && !c.superblockOf(demoted).HoldsLog
+	})
+	wipeNodes(members...)
+	startNodes(members...)
+	c.mustRecover()
+	c.wantServed(id, announced)
+}
+
+func (c *manualCell) superblockOf(n *manualNode) ledger.Superblock {
+	peers := mesh.New(must(mesh.NewIdentity(must(mesh.ReadSecret(c.secretFile())), "test")))
+	return must(node.FetchSuperblock(c.t.Context(), peers.HTTP, n.addr()))
 }

@@ -48,7 +48,7 @@ type Superblock struct {
 	Identity
 	Role Role `json:"role"`
 	// HoldsLog says that the disk may hold a copy of the ledger: it is a control node's,
-	// in a cell that embeds etcd.
+	// in a cell that embeds etcd, and that node has not been found to be an API node with no log.
 	HoldsLog      bool          `json:"holds_log,omitempty"`
 	HighWaterMark HighWaterMark `json:"mark"`
 	// Witnessed is another node's high-water mark, of the same timeline, for which a store answers until it next writes its own.
@@ -161,6 +161,13 @@ func (s Superblock) inspect(ctx context.Context, kv KV) (found inspection, err e
 // may have what the rebuilt ledger lacks, so only the operator may discard it.
 func (s Superblock) recoveredInto(ledger Identity) bool {
 	return !s.HoldsLog && s.Cell == ledger.Cell && s.RecoveryGeneration < ledger.RecoveryGeneration
+}
+
+// NoteHoldsLog sets [Superblock.HoldsLog] in the superblock that the client gives, and by which it verifies a ledger.
+func (c *Client) NoteHoldsLog(holds bool) {
+	c.fence.mu.Lock()
+	defer c.fence.mu.Unlock()
+	c.fence.superblock.HoldsLog = holds
 }
 
 // A Mismatch is the reason why a node does not obey a ledger.

@@ -24,3 +24,11 @@ func (n *Node) declareMembership(ctx context.Context) {
 		}
 	}
 }
+
+// noteLog is called when the node has just written to the ledger. An API node then gives up any log from its time as a member.
+// Once it has none, its superblock says so, and it follows a recovery as any other role does.
+func (n *Node) noteLog() {
+	if n.hasMember() {
+		n.Ledger.NoteHoldsLog(!n.isAPINode() || !n.member.ReleaseLog())
+	}
+}

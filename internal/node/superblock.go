@@ -138,8 +138,12 @@ func (n *Node) keepSuperblock(ctx context.Context) {
 		_, err := n.Ledger.RenewSuperblock(ctx, further...)
 		if log.verdict(err); err == nil {
 			n.ledgerSeen.Store(new(time.Now()))
+			n.noteLog()
 		}
-		return cmp.Or(err, save())
+		if err = cmp.Or(err, save()); err == nil && n.promises != nil {
+			n.promises.Reserve()
+		}
+		return err
 	})
 }
 

@@ -138,7 +138,7 @@ func (c *cell) addStores() (down *[3]atomic.Bool) {
 	superblock := ledger.Superblock{Identity: ledger.NewIdentity()}
 	steps := []ledger.Op{ledger.PutIdentity(superblock.Identity)}
 	for i := range down {
-		witness := Witness(c.TempDir(), func() ledger.Superblock { return superblock })
+		witness := NewWitness(c.TempDir(), func() ledger.Superblock { return superblock })
 		store := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if down[i].Load() {
 				panic(http.ErrAbortHandler)

@@ -99,6 +99,7 @@ func (m *Member) incarnate(ctx context.Context) {
 		m.cfg.Log.Error("the ledger's member waits for disk space", "err", m.DiskFull())
 	}
 	m.promises.unseal()
+	m.released.Store(false)
 	m.holdPort()
 	m.publish(in)
 	defer m.current.Store(nil)
@@ -187,6 +188,9 @@ func (m *Member) wait(ctx context.Context, in incarnation) (*etcd, ledger.Member
 				}
 			}
 			obstacle = both(obstacle, in.setback)
+		case (in.disk.freshest != "" || in.disk.damaged) && !slices.Contains(list.WithJoining(), m.cfg.Self) && m.released.Swap(false):
+			m.disk.keepOnly()
+			return nil, list, errors.New("it serves the API only, and has deleted its old log")
 		case !list.Has(m.cfg.Self) || removed && list.Version == in.list.Version:
 			// When the members of the newer list go silent, the list on this disk is not news.
 			obstacle, removed = errNotListed, list.Version > in.list.Version || removed
@@ -197,6 +201,16 @@ func (m *Member) wait(ctx context.Context, in incarnation) (*etcd, ledger.Member
 		m.publish(in)
 	}
 	return nil, in.list, ctx.Err()
+}
+
+// ReleaseLog says that the node serves the API only, and that the running ledger has just shown that it descends from the node's disk.
+// The member then deletes its old log, which would keep the members from starting afresh if they lost their disks.
+// ReleaseLog reports whether the disk has no log.
+func (m *Member) ReleaseLog() (gone bool) {
+	in := m.current.Load()
+	gone = in != nil && in.etcd == nil && in.disk.freshest == "" && !in.disk.damaged
+	m.released.Store(in != nil && in.etcd == nil && !gone)
+	return gone
 }
 
 // worthTrying reports whether a bootstrap from the log of source may pass, though an earlier one has failed.
@@ -354,6 +368,7 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 			}
 			pace.progressed = time.Time{}
 			m.disk.keepOnly(e.Cfg.DataDir)
+			m.promises.reserve()
 			m.cfg.Log.Info("the ledger's member has caught up, and votes", "rev", e.KV().Rev())
 		}
 	}

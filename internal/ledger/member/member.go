@@ -114,6 +114,7 @@ type Member struct {
 	heldPort   io.Closer // The clients' port, while it is closed.
 
 	current  atomic.Pointer[incarnation] // It is nil until the disk has been read.
+	released atomic.Bool                 // See ReleaseLog.
 	forced   forcedList
 	latency  atomic.Pointer[latency]
 	lateness atomic.Int64 // A time.Duration.

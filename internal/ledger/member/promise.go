@@ -137,6 +137,13 @@ func (p *promises) save() error {
 	return errors.Join(err, f.Sync(), f.Close(), space.Sync(filepath.Dir(p.path)))
 }
 
+// reserve makes the file of promises if there is none, so that a promise needs no space once the disk is full.
+func (p *promises) reserve() {
+	if info, err := os.Stat(p.path); err != nil || info.Size() == 0 {
+		_ = p.save() // The caller comes again, and a promise that cannot be saved is refused.
+	}
+}
+
 // serve answers a request for a promise of one scope.
 func (p *promises) serve(w http.ResponseWriter, r *http.Request, scope string) {
 	var next promise
@@ -146,12 +153,23 @@ func (p *promises) serve(w http.ResponseWriter, r *http.Request, scope string) {
 	}
 }
 
-// Witness returns a store's handler of [PromisePath]. It keeps one small file in dir, and
-// speaks only for the ledger that the store has obeyed.
-func Witness(dir string, superblock func() ledger.Superblock) http.Handler {
-	p := loadPromises(dir)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { p.serve(w, r, scopeOf(superblock().Identity)) })
+// A Witness is a store's handler of [PromisePath]. It keeps one small file, and speaks only for the ledger that the store has obeyed.
+type Witness struct {
+	promises   *promises
+	superblock func() ledger.Superblock
 }
+
+// NewWitness returns the witness of the store in dir. It writes nothing there yet.
+func NewWitness(dir string, superblock func() ledger.Superblock) *Witness {
+	return &Witness{loadPromises(dir), superblock}
+}
+
+func (s *Witness) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	s.promises.serve(w, r, scopeOf(s.superblock().Identity))
+}
+
+// Reserve takes the space for the witness's file, unless it has that. Call it now and then, once the folder is known to be the right one.
+func (s *Witness) Reserve() { s.promises.reserve() }
 
 // askPromise reports whether the node at a HOST:PORT gives the promise. to is a member's ID.
 func (m *Member) askPromise(ctx context.Context, hostPort string, to uint64, p promise, how mode) bool {
