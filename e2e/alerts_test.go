@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"regexp"
 	"testing"
+
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 )
 
 // An alert on a metric that was renamed would never fire, and never complain. Nor would a panel or an autoscaler.
@@ -44,4 +46,13 @@ func TestEveryOutageThatStopsTheFeedsPagesForItsOwnCell(t *testing.T) {
 	if said, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", "testdata/outages.yml").CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, said)
 	}
+}
+
+//e2e:shared 1
+func TestRoomsThatNoMixerTakesPage(t *testing.T) {
+	bug := knownbug.Expect(t, "No alert pages for rooms that no mixer takes")
+	if said, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", "testdata/stranded.yml").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, said)
+	}
+	bug.Errorf("five feeds have stood still for four minutes, and no page is even pending")
 }
