@@ -6,14 +6,14 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 | role | open | limits | closed |
 |---|---|---|---|
-| [Relay](#relay) | 6 | 6 | 120 |
-| [Mixer](#mixer) | 1 | 1 | 67 |
-| [Control](#control) | 7 | 1 | 148 |
-| [Ledger](#ledger) | 4 | 1 | 37 |
+| [Relay](#relay) | 8 | 6 | 123 |
+| [Mixer](#mixer) | 4 | 1 | 67 |
+| [Control](#control) | 8 | 1 | 148 |
+| [Ledger](#ledger) | 4 | 1 | 40 |
 | [Store](#store) | 0 | 2 | 78 |
-| [Edge](#edge) | 1 | 1 | 41 |
-| [Clients](#clients) | 2 | 0 | 50 |
-| [Operation](#operation) | 0 | 0 | 22 |
+| [Edge](#edge) | 2 | 1 | 42 |
+| [Clients](#clients) | 4 | 0 | 50 |
+| [Operation](#operation) | 2 | 0 | 23 |
 | [Tests](#tests) | 4 | 0 | 20 |
 
 ## Relay
@@ -24,6 +24,8 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A relay let a room go in the midst of a backlog](a-relay-let-go-amid-a-backlog.md)
 - [A relay that missed a return to the air saved nothing from after it](a-relay-missed-a-return.md)
 - [A revocation was acknowledged before the relay's loop woke](a-revocation-was-acknowledged-before-its-loop-woke.md)
+- [An offer's second audio or video track is dropped in silence](a-second-track-is-dropped-in-silence.md)
+- [FFmpeg over WHIP freezes on a lossy link if it sends few packets](ffmpeg-is-sent-more-than-it-reads.md)
 - [Trials of video cut a narrow listener's audio](trials-of-video-cut-a-listeners-audio.md)
 - [Packets that awaited their verdict died with their relay](waiting-packets-died-with-their-relay.md)
 
@@ -55,6 +57,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A filled hole's retransmission could reuse an SRTP nonce](a-filled-hole-could-reuse-a-nonce.md)
 - [A relay vouched for what its full inbox had dropped](a-full-inbox-was-vouched-for.md)
 - [A Go speaker lost the first second of speech after every unmute](a-go-speaker-lost-a-second-after-an-unmute.md)
+- [A guest could aim their downlink at a victim](a-guest-could-aim-their-downlink-at-a-victim.md)
 - [A heartbeat confirmed a change that no loop had applied](a-heartbeat-confirmed-what-no-loop-had-applied.md)
 - [An encoder's held request replaced its later one](a-held-offer-replaced-a-later-one.md)
 - [A kick just after a fresh offer dropped what waited on the earlier connection](a-kick-after-an-offer-dropped-the-earlier-queue.md)
@@ -63,6 +66,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A sender that lagged just after a move lost speech then, and at each unmute](a-lagging-sender-lost-speech-after-a-move.md)
 - [A late repair passed for a duplicate](a-late-repair-passed-for-a-duplicate.md)
 - [A link's queue counted twice at an unmute](a-links-queue-counted-twice-at-an-unmute.md)
+- [Speech that was lost before a move was played after the return](a-lost-tail-was-played-after-the-return.md)
 - [Each change of relay put undecodable pictures in a simulcast speaker's track](a-move-garbled-a-simulcast-track.md)
 - [A change of relay let a lagging sender's mute out](a-move-let-a-lagging-senders-mute-out.md)
 - [A new standby vouched for the last words before a mute, which it lacked](a-new-standby-vouched-for-words-that-it-lacked.md)
@@ -70,6 +74,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A pause delayed every later unmute](a-pause-delayed-every-later-unmute.md)
 - [A pause of the only relay left a gap in the recording](a-pause-of-the-only-relay-leaves-a-gap.md)
 - [A pause of a cell's two relays left a gap in the recording](a-pause-of-two-relays-left-a-gap.md)
+- [A relay that had stood still dated muted speech before the mute](a-paused-relay-backdated-muted-speech.md)
 - [After a recovery, a relay handed in what was saved already](a-recovery-had-saved-media-handed-in-again.md)
 - [A client that connected again lost speech on a connection that worked](a-redial-cut-speech-off.md)
 - [A relay let a room go while a stalled link held speech for it](a-relay-left-a-stalled-speaker.md)
@@ -164,6 +169,9 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 **Open**
 
 - [A feed that has fallen far behind takes as long again to be live (open)](a-feed-far-behind-is-slow-to-be-live.md)
+- [A mixer grows for as long as a full disk holds its feeds](a-full-disk-makes-a-mixer-grow.md)
+- [Video whose every slice has the marker bit never reaches the feed](a-marker-on-each-slice-freezes-video.md)
+- [Video whose SPS ends early never reaches the feed](a-short-sps-loses-the-video.md)
 
 **Limits**
 
@@ -246,6 +254,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A cell that is restored from before its service takes keys alone](a-cell-restored-from-before-its-service.md)
 - [A cold start gave a source's number out again](a-cold-start-gave-a-sources-number-out-again.md)
 - [A relay that was cut from another region kept its rooms](a-cut-far-trunk-never-failed-over.md)
+- [A join that gives up as it connects can take the earlier client off the air](a-failed-join-took-the-seat-with-it.md)
 - [A large failover with no standby misses its 3 s (fixed in part)](a-large-failover-with-no-standby.md)
 - [A mixer on a narrow link kept its rooms, and the recordings lost speech](a-mixer-on-a-narrow-link-kept-its-rooms.md)
 - [Speakers stay for up to 4.5 s in a zone that is cut off](speakers-stayed-in-a-cut-off-zone.md)
@@ -432,6 +441,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [One flipped bit on one control disk was copied to all three](a-flipped-bit-spread-to-every-control-disk.md)
 - [After a forced quorum, a control node served a ledger that every store refused](a-forced-ledger-was-served-though-the-stores-refused-it.md)
 - [A control node whose disk hung kept its vote](a-hung-control-disk-kept-its-vote.md)
+- [A store with a hung disk held each cold start for 5 s](a-hung-store-held-a-cold-start.md)
 - [A joining member waited 10 s for a leader that had fallen silent](a-joiner-waited-for-a-silent-leader.md)
 - [An outgoing connection took a member's port](a-members-port-was-given-away.md)
 - [A recovered first cell believed that it was alone](a-recovered-cell-believed-it-was-alone.md)
@@ -447,8 +457,10 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [Before a recovery, the empty ledger acknowledged deletions and denied saved segments](an-empty-ledger-answered-before-a-recovery.md)
 - [An etcd with known bugs was accepted](an-etcd-with-known-bugs-was-accepted.md)
 - [A cell that has had no room had no stand-ins](an-unused-cell-has-no-stand-ins.md)
+- [API nodes blocked a recovery, or missed it](api-nodes-blocked-or-missed-a-recovery.md)
 - [A firewall that forgot the members' connections stopped the ledger for 165 s](dropped-connections-stopped-the-ledger.md)
 - [`force-quorum` advised emptying three sound disks](force-quorum-advised-emptying-sound-disks.md)
+- [Full stores kept two members from starting the ledger](full-stores-could-not-promise-a-start.md)
 - [Many bans fill small control disks](many-bans-fill-small-control-disks.md)
 - [The ledger kept a mark for each start of a node](marks-are-kept-for-ever.md)
 - [A new leader handed the lead to the node that had just died](the-lead-was-handed-to-a-dead-member.md)
@@ -552,6 +564,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 **Open**
 
 - [An RTMP encoder that sent in bursts was left out of the feed](an-encoder-that-sent-bursts-was-left-out.md)
+- [An RTMP encoder whose sound comes in large pieces is only in its track](sound-in-large-pieces-is-not-mixed.md)
 
 **Limits**
 
@@ -596,6 +609,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [Made-up requests got another cell's live feeds refused](made-up-rooms-of-another-cell.md)
 - [nginx kept asking nodes that were unwell](nginx-kept-asking-unwell-nodes.md)
 - [Replays at another cell's edge stalled its live feeds](replays-stalled-another-cells-live-feeds.md)
+- [RTMP tracks whose timestamps started apart were withheld, or out of step](rtmp-tracks-that-started-apart.md)
 - [Shaka Player showed no live frame](shaka-showed-no-live-frame.md)
 - [Each unread download made Varnish hold a whole recording](varnish-held-unread-downloads.md)
 - [Viewers who kept coming kept an old way to another cell in use](viewers-kept-an-old-upstream-in-use.md)
@@ -606,6 +620,8 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 **Open**
 
 - [Over HTTP/2, a player on a narrow link froze and never fell back to sound](a-player-froze-on-a-narrow-link.md)
+- [A player gives up at a proxy's 404](a-player-gives-up-at-a-proxys-404.md)
+- [The pages do not load under a public URL with a path](the-pages-ignore-a-public-urls-path.md)
 - [On full cores, viewers never showed the current picture](viewers-on-full-cores-fell-behind.md)
 
 **Closed**
@@ -663,6 +679,11 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 ## Operation
 
+**Open**
+
+- [No alert pages for rooms that no mixer takes](no-alert-for-rooms-with-no-mixer.md)
+- [The status takes any node that sends heartbeats for a working one](the-status-trusts-heartbeats.md)
+
 **Closed**
 
 - [A dead disk left the status](a-dead-disk-left-the-status.md)
@@ -678,6 +699,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [An outage paged nobody](an-outage-paged-nobody.md)
 - [`--config` silently dropped every key with a hyphen](config-keys-were-dropped.md)
 - [Edges that could not reach the stores paged nobody](edges-without-stores-paged-nobody.md)
+- [nginx turned a rolling restart into an outage of the API](nginx-banned-every-control-node.md)
 - [A node said that it was ready before its public port served](ready-before-the-public-port.md)
 - [An upgrade of the chart could stop two stores or control nodes at once](the-chart-could-stop-two-nodes-at-once.md)
 - [The compose file lost the stand-ins' folders](the-compose-file-lost-the-stand-ins-folders.md)
