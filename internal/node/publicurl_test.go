@@ -14,7 +14,8 @@ func TestAPublicURLWithAPathIsRefusedOrServesThePages(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if flags := (Flags{Port: 7000, PublicURL: "https://example.com/shows"}); flags.Validate() == nil && bytes.Contains(page, []byte(`="/static/`)) {
+	flags := Flags{Port: 7000, PublicURL: "https://example.com/shows"}
+	if flags.Validate() == nil && bytes.Contains(page, []byte(`="/static/`)) {
 		bug.Errorf("%s is accepted, and the watch page loads its scripts from the root", flags.PublicURL)
 	}
 }
