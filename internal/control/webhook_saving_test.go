@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/recording/catalog"
 	"kiteline.dev/kiteline/internal/room"
@@ -57,4 +59,29 @@ func TestTheStoresGetEachUnsentEventOnceAndHearWhenAllAreAccepted(t *testing.T) 
 	invite(1)
 	accept(152)
 	want("151 saved, 0 owed from 153")
+}
+
+func TestAChangeIsAcknowledgedOnlyOnceItsEventWouldOutlastTheLedger(t *testing.T) {
+	bug := knownbug.Expect(t, "The webhook's last events can be lost with the ledger")
+	f, saved := newFront(t, Config{Webhook: "http://unused"}), make(chan catalog.Unsent)
+	f.servers[0].registerUnsent = func(ctx context.Context, _ room.ID, u catalog.Unsent) error {
+		select {
+		case saved <- u:
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	}
+	go f.servers[0].saveUnsent(t.Context())
+	must(f.operator.Invite(t.Context(), must(f.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic})).ID))
+	bug.Errorf("an invitation is acknowledged, though the stores have taken no event")
+	for limit := time.After(time.Minute); ; {
+		select {
+		case u := <-saved:
+			if len(u.Events) > 0 {
+				return
+			}
+		case <-limit:
+			t.Fatal("the stores never get the event")
+		}
+	}
 }

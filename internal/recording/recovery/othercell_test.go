@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 )
@@ -86,5 +87,21 @@ func TestAmongSeveralCellsTheControlNodesMustHaveTheStoresName(t *testing.T) {
 		if doubt, err := r.doubtOwner(t.Context(), owner, true); (doubt != nil) != doubted || err != nil {
 			t.Errorf("with --cell %q, the doubt is %v (%v)", given, doubt, err)
 		}
+	}
+}
+
+// The control nodes are those of a copy that has the original's secret and name, and no store.
+func TestARecoveryRefusesAnOriginalsStoresToItsCopy(t *testing.T) {
+	bug := knownbug.Expect(t, "A recovery cannot tell a bare copy of a cell from its new machines")
+	original, copied := newCell(t), memory.New()
+	original.publish("theirs", "ab")
+	original.replaceLedger(original.kv) // Its ledger is only down.
+	r := original.recovery()
+	if r.kv, r.remains = copied, must(ledger.ReadRemains(t.Context(), copied)); r.run(t.Context()) == nil {
+		bug.Errorf("the copy has a ledger of the original's stores")
+	}
+	original.publish("theirs", "cd.")
+	if original.archive(); original.feeds("theirs") != "theirs=abcd" {
+		t.Errorf("the original has %s", original.feeds("theirs"))
 	}
 }
