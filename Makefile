@@ -45,7 +45,7 @@ build: ## Build bin/kiteline, its codec and bin/kitelab
 test: ## Lint, and run every test. It takes under 20 minutes on 32 cores
 	@scripts/need npm
 	$(MAKE) --no-print-directory -j lint compile $(E2E_NEEDS)
-	@echo "$$(grep -rh --include='*_test.go' 'knownbug\.Expect' e2e internal | wc -l) tests show docs/known-issues.md and docs/limits.md, and are expected to fail."
+	@echo "$$(grep -rh --include='*_test.go' 'knownbug\.Expect' e2e internal player | wc -l) tests show docs/known-issues.md and docs/limits.md, and are expected to fail."
 	go run ./scripts/e2e members=4 timed=2 untimed sim
 
 quick: lint tools build ## Lint, test the packages and the simulation, and run a score of end-to-end tests. It takes five minutes

@@ -33,7 +33,7 @@ func titles(t *testing.T, pattern string, paths ...string) []string {
 
 func TestEveryKnownIssueHasATestAndADescription(t *testing.T) {
 	var tests []string
-	for _, folder := range []string{"e2e", "internal"} {
+	for _, folder := range []string{"e2e", "internal", "player"} {
 		_ = fs.WalkDir(project, folder, func(path string, _ fs.DirEntry, err error) error { // A file that is missed shows below.
 			if strings.HasSuffix(path, "_test.go") {
 				tests = append(tests, path)
