@@ -80,7 +80,7 @@ func writeRefusal(ctx huma.Context, refusal *api.Error) {
 
 // bearer returns the token of a request to a route that is meant for a rank.
 func bearer(ctx huma.Context, meantFor room.Rank) string {
-	if scheme, text, _ := strings.Cut(ctx.Header("Authorization"), " "); strings.EqualFold(scheme, "Bearer") { // RFC 9110, 11.1
+	if scheme, text, ok := strings.Cut(ctx.Header("Authorization"), " "); ok && strings.EqualFold(scheme, "Bearer") { // RFC 9110, 11.1
 		return strings.TrimSpace(text)
 	}
 	if ctx.Method() == http.MethodGet && meantFor == room.RankGuest {

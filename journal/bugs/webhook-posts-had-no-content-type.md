@@ -7,6 +7,7 @@
 **Cause.** Nothing set the header, and our own receivers never looked at it.
 
 **Fix.** Posts are `application/json`. In the same reading of HTTP, the API took the scheme `Bearer` only in that spelling, and now takes it in any case, as RFC 9110 says.
+Our first form of that took a header with the scheme alone for a token, and so ignored `access_token`. A whole run of CI found it.
 
 **Cost.** None.
 
