@@ -1,0 +1,21 @@
+# Every whole run of CI
+
+Each row is one run of `bash .ci/run` on 32 cores, in a fresh clone. [The soak](soak.md) has the repeated runs of single tests.
+
+## Before format 10
+
+| commit | outcome | cause |
+|---|---|---|
+| three builds up to eced1563 | Each passed once, and then failed one test in the run that decided. | The three below |
+| | `TestAWholeTrackObeysAMuteAndAKickAndLastsAsLongAsItsRecording` | [A relay acknowledged a mute before its loop woke](../bugs/a-revocation-was-acknowledged-before-its-loop-woke.md) |
+| | `TestASlotsFirstGOPSurvivesReordering` | A relay resent a listener's opening, which overflowed [the test's link](../bugs/a-tests-link-lost-and-queued-packets.md) |
+| | `TestPlayersSurfaceTheFeedsEventsLiveAndInReplay` | The page lost a replay's last message |
+| 8443550d | It passed twice, and then failed `TestHalfOfAFullRelaysRoomsTurnHostile`. | Admission told a room to try again for ever |
+
+The commits between 8443550d and eced1563 were not kept. Their work is the one commit 7db99a0d, so the journal names some commits that this history lacks.
+
+## Format 10
+
+| commit | took | outcome | cause |
+|---|---|---|---|
+| 6624ad6b | 19:35 | **Failed** two package tests. All 502 end-to-end tests passed. | Neither was by chance. `TestEveryRouteAgainstEveryCredential` found [a slip in reading the bearer scheme](../bugs/webhook-posts-had-no-content-type.md). `TestEveryKnownIssueHasATestAndADescription` found a mended bug that was still listed, and a folder that it did not search. |
