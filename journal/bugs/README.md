@@ -8,7 +8,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 |---|---|---|---|
 | [Relay](#relay) | 8 | 6 | 123 |
 | [Mixer](#mixer) | 4 | 1 | 67 |
-| [Control](#control) | 8 | 1 | 148 |
+| [Control](#control) | 9 | 1 | 147 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
 | [Store](#store) | 0 | 2 | 78 |
 | [Edge](#edge) | 2 | 1 | 42 |
@@ -257,6 +257,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A join that gives up as it connects can take the earlier client off the air](a-failed-join-took-the-seat-with-it.md)
 - [A large failover with no standby misses its 3 s (fixed in part)](a-large-failover-with-no-standby.md)
 - [A mixer on a narrow link kept its rooms, and the recordings lost speech](a-mixer-on-a-narrow-link-kept-its-rooms.md)
+- [A recovery lost undelivered events, rooms' metadata and guests' names](a-recovery-lost-what-only-the-ledger-had.md)
 - [Speakers stay for up to 4.5 s in a zone that is cut off](speakers-stayed-in-a-cut-off-zone.md)
 - [Admission refuses some of the rooms of `stock.yaml` (open)](stock-rooms-fill-their-relays.md)
 
@@ -331,7 +332,6 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A recovered cell forgot its refusal, and opened a second room](a-recovered-cell-forgot-its-refusal.md)
 - [A recovered cell outran its own record](a-recovered-cell-outran-its-record.md)
 - [A recovery forgot the keys that had been handed over](a-recovery-forgot-handed-over-keys.md)
-- [A recovery lost undelivered events, rooms' metadata and guests' names](a-recovery-lost-what-only-the-ledger-had.md)
 - [A refusal of a room as too soon never passed](a-refusal-as-too-soon-never-passed.md)
 - [A refused opening's key answered for other terms](a-refused-key-answered-for-another-body.md)
 - [A refused WHIP offer made a join and a leave](a-refused-whip-offer-made-events.md)
