@@ -9,7 +9,7 @@ So [a jump, a fast clock or a report that was ahead](bugs/a-senders-clock-dated-
 
 ## The relay's evidence
 
-- **The lag** is how far a track's frames have fallen behind the clock, and not caught up. It comes from arrivals alone. No queue can be longer. It is 30 s until the track has once kept its pace on a link that held nothing.
+- **The lag** is how far a track's frames have fallen behind the clock, and not caught up. It comes from arrivals alone. No queue can be longer. It is 30 s until the track has once kept its pace on a link that held nothing. A second in which it gains no more than a sixteenth counts as that.
 - **Round trips.** Whatever arrives after the answer to a probe left the sender after that probe left the relay.
 - **The order of sequence numbers,** which is the order of capture.
 
@@ -19,7 +19,7 @@ A backlog has a date that is counted forward from the last prompt packet, and on
 So the upper bound is the later of the two, and only both faults at once can make it too early. A claim from a report, or from across a gap in the timestamps, is also refused if a round trip shows that the packet had not left its sender by then.
 What the sender claims is kept all the same, and lowers the lower bound. To discard it would let a muted backlog inside the sender go on air.
 
-The lower bound on arrival has only the forward date. So within a burst it stays at the burst's start, or at the last round trip, until later packets raise it. A silence counts as part of the burst that ends it.
+The lower bound on arrival has only the forward date. So within a burst it stays at the burst's start, or at the last round trip, until later packets raise it. A silence counts as part of the burst that ends it, and a steady second ends a burst.
 
 A repair takes the earlier of the dates from the packets on both sides of its gap, and no less than the lower bound of the one before. Later packets raise that only if the audio kept its pace across the gap. A repair that follows the first packet to pass the gate passes too.
 A packet counts as a repair if it was overtaken, rebuilt from RED or FEC, or NACKed. A guess counts until a probe that left 1 s later has been answered, and longer by any queue that the sender has shown.
@@ -40,6 +40,9 @@ A packet counts as a repair if it was overtaken, rebuilt from RED or FEC, or NAC
 - A NACK was first taken to be on its way for 3 s after a later round trip. The first packet of each return was then a repair, and went to the quarantine.
 - Every packet that came after the receiver had given it up counted as resent. Those from before a track's first packet were never asked for, and 38 of a reordered backlog missed the mixer.
 - A pause first reset the lag to 30 s. The lag that it had was the better bound, and reports that were ahead leaked 2 s through the difference.
+- The lag first became known only when the track gained nothing for a while. FFmpeg opens with a burst and may then gain for good, so an independent test found that it leaked as before. Our fast test sender had begun steadily.
+- A silence first counted against the lower bound until as much time had passed again. FFmpeg answers no check that would end that sooner, and was unheard for 7.8 s after an outage of 16 s and an unmute. The same test found it.
+- A packet that a report had dated passed its bound on as if a run of media had shown it, and so got round the round trips of the packets before it. That leaked in one of 500 shows with reports ahead. Each packet now keeps the two apart.
 
 ## What it deletes
 
@@ -50,11 +53,11 @@ A packet counts as a repair if it was overtaken, rebuilt from RED or FEC, or NAC
 - A return's first packet goes to the quarantine if the timestamps stood still, the relay had guessed at it, an unmute came in between, and no round trip has ruled the guess out. So do packets that are lost just after such a return.
 - After a silence or a stall that spans an unmute, speech waits for the answer to the check that the unmute sends. That is one round trip, which most senders waited for already.
 - Muted speech whose sender disputes its date goes to the quarantine, for as far as the claim reaches.
-- A waiting packet takes 40 bytes more.
+- A waiting packet takes 48 bytes more.
 
 ## What is left
 
 These are the same on the wire as honest speech. [The limits](../docs/limits.md#going-on-air) have them.
 
-- **A visit with no prompt packet has no forward date.** If a speaker comes to a relay within a stall, a jump is a silence, and a fast clock errs by its share of the time. Of 200 shows with jumps ahead and moves in stalls, five failed so, by up to 1.3 s.
+- **A visit with no prompt packet has no forward date.** If a speaker comes to a relay within a stall, a jump is a silence, a pause is invisible, and a fast clock errs by its share of the time. Of 200 shows with jumps ahead and moves in stalls, five failed so, by up to 1.3 s.
 - **Timestamps that have stood still, and later jump or run fast,** are a queue inside the sender that drains. The error is at most the time for which they stood, and never over 30 s.

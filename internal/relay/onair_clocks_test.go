@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // calmShow returns a show whose link loses nothing, and which has run for some seconds.
@@ -75,29 +77,110 @@ func TestAJumpWithinAStallDatesNoMutedSpeechAfterTheUnmute(t *testing.T) {
 	s.play(time.Second)
 	s.guest.ahead = [rtc.Kinds]time.Duration{2 * time.Second, 2 * time.Second}
 	s.play(2 * time.Second)
-	s.write(func() { s.toggle(room.Mute, room.Unmute, s.guest) })
+	s.unmute()
 	s.play(8 * time.Second)
 	s.end()
 }
 
+// likeFFmpeg returns a show whose guest is an encoder that answers no checks. Its first half second comes in a burst.
+func likeFFmpeg(t *testing.T) *savedShow {
+	c, g := withoutRTCP(t, true, clean)
+	g.deaf, g.up.stalledTo = true, c.now.Add(700*ms)
+	c.offer = func() *rtc.Offer { return testOffer }
+	s := &show{cell: c, kind: senderKinds[3], guest: g, listener: c.join(clean), mixer: c.bothSources(), made: map[room.Op]bool{}}
+	s.sent, s.delivered = map[string]packetID{}, map[packetID]bool{}
+	s.tap(g.ends[primary])
+	s.noteAudience()
+	return s.saved()
+}
+
+func (s *savedShow) unmute() clock.Time {
+	s.write(func() { s.toggle(room.Mute, room.Unmute, s.guest) })
+	return s.now
+}
+
+// expectHeard fails the test unless the listener has promptly got all that the guest has said since a time, but for the last second.
+func (s *show) expectHeard(since clock.Time) {
+	s.Helper()
+	if heard := s.listener.share(s.guest, false, since, s.now.Add(-time.Second), 400*ms); heard < 1 {
+		s.Errorf("a listener has heard %.2f of what followed the unmute", heard)
+	}
+}
+
 func TestAnEncoderThatRunsFastIsMutedAndUnmutedLikeAnyOther(t *testing.T) {
 	t.Parallel()
+	for name, s := range map[string]*savedShow{"one that answers checks": calmShow(t, 3), "FFmpeg": likeFFmpeg(t)} {
+		t.Log(name)
+		s.runFast()
+		s.play(8 * time.Second)
+		s.revoke(room.Mute)
+		muted := s.now
+		s.play(33 * time.Second)
+		unmuted := s.unmute()
+		s.play(3 * time.Second)
+		s.expectHeard(unmuted.Add(500 * ms))
+		s.end()
+		for id := range s.inQuarantine {
+			if at := s.guest.captured[id]; id.speaker == s.guest.id && at.Sub(muted) > time.Second && unmuted.Sub(at) > time.Second {
+				t.Fatalf("the quarantine has a frame from %v into the mute", at.Sub(muted))
+			}
+		}
+	}
+}
+
+// No round trip tells the outage from a stall, but the pace of what follows does.
+func TestAnEncoderThatAnswersNoChecksIsHeardAfterAnOutageAndAnUnmute(t *testing.T) {
+	t.Parallel()
+	s := likeFFmpeg(t)
+	s.play(8 * time.Second)
+	s.revoke(room.Mute)
+	s.guest.up.loss = 1
+	s.play(16 * time.Second)
+	s.guest.up.loss = 0
+	s.play(time.Second)
+	unmuted := s.unmute()
+	s.play(4 * time.Second)
+	s.expectHeard(unmuted.Add(500 * ms))
+	s.end()
+}
+
+// mutedSpeechSaved ends a show, and returns how many seconds of speech from after a mute are in the guest's track.
+func (s *savedShow) mutedSpeechSaved(muted clock.Time) float64 {
+	s.play(8 * time.Second)
+	s.expectNothingLost()
+	return (time.Duration(s.speechInTrack(muted.Add(ms), s.now)) * 20 * ms).Seconds()
+}
+
+func TestTimestampsThatFallBehindAndCatchUpDateNoMutedSpeechBeforeTheMute(t *testing.T) {
+	t.Parallel()
+	const stood = 2 * time.Second
+	bug := knownbug.Expect(t, "Timestamps that go wrong just as a backlog would drain can date muted speech on air")
 	s := calmShow(t, 3)
-	s.runFast()
+	s.guest.silent = true
+	s.play(stood)
+	s.guest.silent, s.guest.ahead[rtc.Audio] = false, -stood
 	s.play(5 * time.Second)
 	s.revoke(room.Mute)
 	muted := s.now
-	s.play(33 * time.Second)
-	s.write(func() { s.toggle(room.Mute, room.Unmute, s.guest) })
-	unmuted := s.now
-	s.play(3 * time.Second)
-	if heard := s.listener.share(s.guest, false, unmuted.Add(500*ms), s.now.Add(-time.Second), 400*ms); heard < 1 {
-		t.Errorf("a listener has heard %.2f of what followed the unmute", heard)
+	for range stood / (20 * ms) {
+		s.play(20 * ms)
+		s.guest.ahead[rtc.Audio] += 20 * ms
 	}
-	s.end()
-	for id := range s.inQuarantine {
-		if at := s.guest.captured[id]; at.Sub(muted) > time.Second && unmuted.Sub(at) > time.Second {
-			t.Fatalf("the quarantine has a frame from %v into the mute", at.Sub(muted))
-		}
-	}
+	bug.Measure("seconds of muted speech in the track", s.mutedSpeechSaved(muted), 0, stood.Seconds())
+}
+
+func TestAJumpInAVisitThatBeginsInAStallDatesNoMutedSpeechBeforeTheMute(t *testing.T) {
+	t.Parallel()
+	const jump = time.Second
+	bug := knownbug.Expect(t, "Timestamps that go wrong just as a backlog would drain can date muted speech on air")
+	s := calmShow(t, 0)
+	s.guest.stall(5 * time.Second)
+	s.play(500 * ms)
+	s.move()
+	s.play(time.Second)
+	s.revoke(room.Mute)
+	muted := s.now
+	s.play(2 * time.Second)
+	s.guest.ahead[rtc.Audio] = jump
+	bug.Measure("seconds of muted speech in the track", s.mutedSpeechSaved(muted), 0, jump.Seconds())
 }

@@ -9,8 +9,8 @@
 **Fix.** A backlog is no longer than the track's [lag](../two-witnesses.md#the-relays-evidence). A clock that is only fast has none.
 
 **Cost.** A sender that began behind a queue, and drains it by under an eighth of real time, is now taken for a fast clock. That is the known limit of a delay that is there from the first frame.
-On real programs the WHIP encoder now has nothing in the quarantine beyond 1 s from its edges. FFmpeg at 105% over RTMP is unheard for 6.1 s after its unmute, where it was for 33.3 s.
+On real programs the WHIP encoder now has nothing in the quarantine beyond 1 s from its edges. FFmpeg at 105% over RTMP is unheard for 6.1 s after its unmute, where it was for 33.3 s. Over WHIP, 2.2 s after its unmute are in neither the feed nor its track, where over 20 s were.
 
-**Test.** `TestAnEncoderThatRunsFastIsMutedAndUnmutedLikeAnyOther` in internal/relay.
+**Test.** `TestAnEncoderThatRunsFastIsMutedAndUnmutedLikeAnyOther` and `TestAnEncoderThatAnswersNoChecksIsHeardAfterAnOutageAndAnUnmute` in internal/relay.
 
 **Role.** Relay.

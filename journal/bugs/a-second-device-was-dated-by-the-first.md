@@ -9,7 +9,8 @@
 **Cost.** Speech that is queued from the very start of a rejoin is dated by its relay alone, as on a first join.
 
 **Not covered.** Eight bits of a stream's name are a hash of its client's, so a device that replaces another without a leave has its own estimator too. That fails if neither names a `client`, and for one pair in 256. The live mix still has one estimator for each speaker.
+The whole hash of the name goes only to the other relay, so a mend needs it in the log and in uploads. A stream's name has no bits to spare, and an unbounded packet's slack is no lower bound that could refute the wrong date. Neither has been tried.
 
-**Test.** `go test ./internal/mixer/leftover -run NotDatedByTheLast`.
+**Test.** `go test ./internal/mixer/leftover -run NotDatedByTheLast`. The case of a collision is expected to fail.
 
 **Role.** Mixer.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc/capture"
@@ -61,15 +62,28 @@ func TestARecentPauseCostsOtherSpeakersNoContextAtATakeover(t *testing.T) {
 }
 
 func TestSpeechAfterARejoinIsNotDatedByTheLastDevicesClock(t *testing.T) {
-	changeDevice(t, 3, 1)
+	expectOnTime(t, changeDevice(t, 3, 1))
 }
 
 func TestSpeechFromADeviceThatTakesASeatOverIsNotDatedByTheLastOnesClock(t *testing.T) {
-	changeDevice(t, 1, trunk.SerialOf("a phone", 2))
+	expectOnTime(t, changeDevice(t, 1, trunk.SerialOf("a phone", 2)))
 }
 
-// changeDevice has a second device send a stream, and fails unless that is saved at its own time.
-func changeDevice(t *testing.T, since, serial uint64) {
+// A stream's name has eight bits of its client's, so two clients may share them.
+func TestSpeechFromADeviceWhoseNameCollidesIsNotDatedByTheLastOnesClock(t *testing.T) {
+	bug := knownbug.Expect(t, "A second device on a poor link can be dated by the first one's clock")
+	bug.Measure("seconds by which the packet is off", changeDevice(t, 1, 2).Abs().Seconds(), 0.05, 6.1)
+}
+
+func expectOnTime(t *testing.T, off time.Duration) {
+	t.Helper()
+	if off.Abs() > 50*time.Millisecond {
+		t.Errorf("the packet lies %v from its time", off)
+	}
+}
+
+// changeDevice has a second device send a stream, and returns how far from its own time that is saved.
+func changeDevice(t *testing.T, since, serial uint64) time.Duration {
 	r := newRig(t)
 	send := func(stream trunk.Stream, bounds capture.Bounds) {
 		p := trunk.Packet{Bounds: bounds, Payload: []byte{1}}
@@ -85,9 +99,7 @@ func changeDevice(t *testing.T, since, serial uint64) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if off := saved[0].Capture.Sub(frameTime(100)); off.Abs() > 50*time.Millisecond {
-		t.Errorf("the packet lies %v from its time", off)
-	}
+	return saved[0].Capture.Sub(frameTime(100))
 }
 
 func TestAPictureThatMayPrecedeTheCamerasReturnIsNotSaved(t *testing.T) {

@@ -11,6 +11,8 @@ type span struct {
 	earliest, latest clock.Time
 	// claimed is the upper bound by the sender's clock alone. It is below latest if the relay's evidence contradicts it.
 	claimed clock.Time
+	// drained is the upper bound by the arrivals of the unbroken run of media that follows the packet, and by no report.
+	drained clock.Time
 	// disputed says that claimed has fallen below what was taken for the lower bound, so the packet has no sure one.
 	disputed bool
 	evident
@@ -27,7 +29,7 @@ type evident struct {
 
 // newSpan returns the bounds of a packet that has just arrived.
 func newSpan(earliest, arrived clock.Time, known evident) span {
-	return span{earliest: min(earliest, arrived), latest: arrived, claimed: arrived, evident: known}
+	return span{earliest: min(earliest, arrived), latest: arrived, claimed: arrived, drained: arrived, evident: known}
 }
 
 // raise applies a lower bound. It ignores one that contradicts an upper bound, since a clock has then jumped.
@@ -44,16 +46,21 @@ func (s *span) claim(latest clock.Time) {
 	}
 }
 
-// drain applies an upper bound from the next packet of an unbroken run of media. Such a run may show a backlog inside the sender.
+// drain applies an upper bound from the arrivals of an unbroken run of media. Only such a run can show a backlog inside the sender.
 func (s *span) drain(latest clock.Time) {
-	s.claim(latest)
-	s.latest = min(s.latest, max(latest, s.unqueued))
+	s.drained = min(s.drained, latest)
+	s.accept(latest)
 }
 
-// lower applies an upper bound from a report, or from across a gap in the timestamps. That can show only a backlog in the link, so a round
-// trip refutes it if the packet had not left its sender by then.
+// lower applies any other upper bound, such as one from a report or from across a gap in the timestamps. That can show only a backlog in
+// the link, so a round trip refutes it if the packet had not left its sender by then.
 func (s *span) lower(latest clock.Time) {
 	if s.claim(latest); latest >= s.probed.Add(-SenderLag) {
-		s.drain(latest)
+		s.accept(max(latest, s.probed))
 	}
+}
+
+func (s *span) accept(latest clock.Time) {
+	s.claim(latest)
+	s.latest = min(s.latest, max(latest, s.unqueued))
 }
