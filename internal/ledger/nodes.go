@@ -51,6 +51,8 @@ type Node struct {
 	Addr string `json:"addr"`
 	// Disk is drawn at random for a store's folder. It is empty if that is not known.
 	Disk string `json:"disk,omitempty"`
+	// DiskFails says that a store's disk refuses writes or hangs, by the store's own word.
+	DiskFails bool `json:"disk_fails,omitempty"`
 	// URL is where a control node serves the API, or an edge the feeds.
 	URL string `json:"url,omitempty"`
 	// API says that a control node is not a member of the embedded ledger, and only serves clients.

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// absentAfter is how long a store may be down before others take over its
+	// absentAfter is how long a store may be down, or its disk may fail, before others take over its
 	// packs. A restart or an upgrade should move nothing.
 	absentAfter = 30 * time.Second
 	// lastAuditTimeout is ample for what a drain has left out, and does not hold up a store that lacks much more.
@@ -210,11 +210,25 @@ func (a *auditor) planUnsettled(ctx context.Context, w ledger.Writer) (plans []r
 	return plans, nil
 }
 
+// keepsPacks reports whether a store can be relied on for its share.
+func keepsPacks(s ledger.Node) bool { return s.State != ledger.Down && !s.DiskFails }
+
+// declareDisk returns the chore that keeps [ledger.Node.DiskFails] true in the record of the store's present run.
+func (s *store) declareDisk(run func() uint64) chore {
+	return func(ctx context.Context) (err error) {
+		if self, _ := s.mirror.Node(s.name); self.Run == run() && self.DiskFails != s.diskFails() {
+			self.DiskFails = !self.DiskFails
+			_, err = s.kv.Do(ctx, ledger.SetState(self, self.State))
+		}
+		return err
+	}
+}
+
 // updateHomes finds the stores that count as homes. This one always does: as the home of no pack, it would seem whole.
 // A store that has yet to be whole waits for none that is down, since it cannot know for how long that one has been.
 func (a *auditor) updateHomes(listed []ledger.Node, now time.Time) {
 	present := slices.DeleteFunc(slices.Clone(listed), func(s ledger.Node) bool {
-		if s.State != ledger.Down || s.Name == a.name {
+		if keepsPacks(s) || s.Name == a.name {
 			delete(a.downSince, s.Name)
 			return false
 		}

@@ -30,7 +30,7 @@ func (a *auditor) exposed(ctx context.Context, packRange pack.Range, ids []feed.
 
 // absentIsBack reports whether a store is up again whose share the audit under way has planned to copy.
 func (a *auditor) absentIsBack() bool {
-	return slices.ContainsFunc(a.mirror.Nodes(ledger.Store), func(s ledger.Node) bool { return s.State != ledger.Down && a.isAbsent(s.Name) })
+	return slices.ContainsFunc(a.mirror.Nodes(ledger.Store), func(s ledger.Node) bool { return keepsPacks(s) && a.isAbsent(s.Name) })
 }
 
 // isAbsent reports whether the audit has taken a store for gone.

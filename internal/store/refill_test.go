@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
@@ -79,4 +80,28 @@ func TestAStoreThatStartsCopiesNothingForHomesThatHaveTheirPacks(t *testing.T) {
 	if copied := testutil.ToFloat64(c.stores[0].metrics.restored); copied > 0 || c.stores[0].unready() != nil {
 		t.Errorf("it has copied %v packs, and is unready: %v", copied, c.stores[0].unready())
 	}
+}
+
+func TestTheOthersTakeTheShareOfAStoreWhoseDiskHasFailed(t *testing.T) {
+	c := newCell(t, 4)
+	c.save(20)
+	c.converge(three)
+	failed, fails := c.stores[3], true
+	failed.diskFails = func() bool { return fails }
+	declare := func() {
+		self, _ := c.mirror.Node(failed.name)
+		c.must(failed.declareDisk(func() uint64 { return self.Run })(t.Context()))
+		c.mirror.Apply(c.kv.Since(ledger.StatePrefix, c.mirror.Rev()))
+	}
+	declare()
+	for _, m := range c.stores[:3] {
+		m.auditor.downSince[failed.name] = time.Now().Add(-absentAfter)
+		c.must(m.auditor.audit(t.Context()))
+		if slices.ContainsFunc(c.refs, func(r feed.Ref) bool { return !m.disk.HasFile(r.Pack) }) {
+			t.Errorf("%s lacks a pack whose third copy is on the failed disk", m.name)
+		}
+	}
+	fails = false
+	declare()
+	c.converge(three)
 }

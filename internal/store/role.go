@@ -144,7 +144,7 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 	auditor.zones = zoneAudit{record: n.Ledger}
 	publishZoneAudit(n)
 	chores := []chore{newSettler(s.kv, s.diskState.reachOf).settle, auditor.audit, newScrubber(s).scrub, s.eraser.erase, s.tendDisk}
-	chores = append(chores, chore(auditor.forgetVoids).every(forgetEvery))
+	chores = append(chores, chore(auditor.forgetVoids).every(forgetEvery), s.declareDisk(n.CurrentRun))
 	s.eraser.publish(n.Metrics)
 	if n.Superblock().RecoveryGeneration > 1 {
 		chores = append(chores, s.thenWithdraw(chore(s.checkRecovery).untilDone()))

@@ -15,6 +15,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/recording/bucket"
+	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/sys/retry"
 	"kiteline.dev/kiteline/internal/wire/mesh"
@@ -208,10 +209,31 @@ func (c *Command) reachStores(ctx context.Context, r *recovery, m *mesh.Mesh) er
 			r.sources, r.superblocks = append(r.sources, storeSource{m.HTTP, addr}), append(r.superblocks, superblocks[i])
 		}
 	}
-	if len(r.sources) == 0 {
+	if r.leaveOutUnreadable(ctx); len(r.sources) == 0 {
 		return cmp.Or(ctx.Err(), errors.New("no store answers; start them, and check --store and --secret-file"))
 	}
 	return ctx.Err()
+}
+
+// leaveOutUnreadable counts as absent each store that answers from memory, but cannot list its packs.
+func (r *recovery) leaveOutUnreadable(ctx context.Context) {
+	errs := make([]error, len(r.sources))
+	var asking sync.WaitGroup
+	for i, s := range r.sources {
+		asking.Go(func() {
+			if _, errs[i] = s.List(ctx, pack.Range{}); errs[i] == nil { // A store that knows its disk to hang fails this at once.
+				_, errs[i] = s.Ranges(ctx)
+			}
+		})
+	}
+	asking.Wait()
+	for i, err := range slices.Backward(errs) {
+		if err != nil {
+			addr := r.sources[i].(storeSource).addr
+			fmt.Fprintf(r.out, "The store at %s cannot read its disk, and counts as absent: %v\n", addr, err)
+			r.absent, r.sources, r.superblocks = append(r.absent, addr), slices.Delete(r.sources, i, i+1), slices.Delete(r.superblocks, i, i+1)
+		}
+	}
 }
 
 // unnamed returns the stores of a restored ledger that --store leaves out. A store may have
