@@ -17,7 +17,7 @@
 **Cause.** Each caller spoke to minio-go itself, and had to repeat its own requests, which most did not. A length of -1 was read as 0, and an empty object is a fence, so the eraser passed over the pack as gone.
 The edge listed the records of absence.
 
-**Fix.** All requests go through four functions in `s3_requests.go`. They repeat a passing error up to seven times, read an answer of any length, and believe "no such key" only from S3's own error body.
+**Fix.** All requests go through four functions in `s3_requests.go`. They repeat a passing error, or a read that breaks off, up to seven times, read an answer of any length, and believe "no such key" only from S3's own error body.
 The eraser takes a pack that it cannot find for gone only if a second listing lacks it, and otherwise fails and tries again. An edge gets the recovery's record under a fixed name.
 
 minio-go's own retries were not used. They also wait out a refused connection, which a mixer and a witness must hear of at once.

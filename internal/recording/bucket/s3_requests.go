@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"syscall"
 
 	"github.com/minio/minio-go/v7"
 
@@ -19,12 +20,12 @@ import (
 // s3Repeats is how often a request is repeated. If one answer in eight is a SlowDown, one request in 17 million then fails.
 const s3Repeats = 7
 
-// repeat sends a request until it gets an answer other than "try again". It waits longer each time.
+// repeat sends a request for as long as again accepts its error. It waits longer each time.
 // minio-go's own retries also wait out a service that cannot be reached, which our callers must hear of at once.
-func repeat(ctx context.Context, request func() error) error {
+func repeat(ctx context.Context, again func(error) bool, request func() error) error {
 	for failures := 0; ; failures++ {
 		err := request()
-		if !asksToRepeat(err) || failures == s3Repeats || !clock.Sleep(ctx, jittered(minSlowDown<<min(failures, maxRefusals))) {
+		if !again(err) || failures == s3Repeats || !clock.Sleep(ctx, jittered(minSlowDown<<min(failures, maxRefusals))) {
 			return err
 		}
 	}
@@ -35,8 +36,13 @@ func asksToRepeat(err error) bool {
 	case http.StatusInternalServerError, http.StatusBadGateway, http.StatusGatewayTimeout, http.StatusRequestTimeout:
 		return true
 	default:
-		return asksToSlowDown(answer.StatusCode)
+		return asksToSlowDown(answer.StatusCode) || answer.Code == "RequestTimeout" // That comes with a 400.
 	}
+}
+
+// worthRereading also accepts an answer that has broken off. An upload may have been broken off on purpose, at its lease's end.
+func worthRereading(err error) bool {
+	return asksToRepeat(err) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
 }
 
 // says reports whether S3 itself has answered with a code. minio-go makes one up for any 403 or 404, even a proxy's.
@@ -51,7 +57,7 @@ func (s *S3) getOnce(ctx context.Context, key, span string) (data []byte, _ erro
 	if span != "" {
 		options.Set("Range", span)
 	}
-	err := repeat(ctx, func() error {
+	err := repeat(ctx, worthRereading, func() error {
 		body, info, header, err := s.client.GetObject(ctx, s.bucket, key, options)
 		if err != nil {
 			return err
@@ -66,7 +72,7 @@ func (s *S3) getOnce(ctx context.Context, key, span string) (data []byte, _ erro
 			return err
 		}
 		data = make([]byte, min(info.Size, pack.MaxSize))
-		_, err = io.ReadFull(body, data)
+		_, err = io.ReadFull(body, data) // A body that breaks off gives io.ErrUnexpectedEOF, even before its first byte.
 		return err
 	})
 	return data, err
@@ -74,7 +80,7 @@ func (s *S3) getOnce(ctx context.Context, key, span string) (data []byte, _ erro
 
 // putObject puts an object. held returns nil for as long as the upload may go on.
 func (s *S3) putObject(ctx context.Context, key string, data []byte, options minio.PutObjectOptions, held func() error) error {
-	return repeat(ctx, func() error {
+	return repeat(ctx, asksToRepeat, func() error {
 		_, err := s.client.PutObject(ctx, s.bucket, key, leasedBody{bytes.NewReader(data), held}, int64(len(data)), "", "", options)
 		return err
 	})
@@ -84,7 +90,7 @@ func (s *S3) putObject(ctx context.Context, key string, data []byte, options min
 func (s *S3) remove(ctx context.Context, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
 	defer cancel()
-	err := repeat(ctx, func() error { return s.client.RemoveObject(ctx, s.bucket, key, minio.RemoveObjectOptions{}) })
+	err := repeat(ctx, asksToRepeat, func() error { return s.client.RemoveObject(ctx, s.bucket, key, minio.RemoveObjectOptions{}) })
 	if says(err, minio.NoSuchKey) { // GCS says so, where S3 says that it has deleted the object.
 		return nil
 	}
@@ -95,7 +101,7 @@ func (s *S3) remove(ctx context.Context, key string) error {
 func (s *S3) listObjects(ctx context.Context, options minio.ListObjectsOptions, visit func(minio.ObjectInfo) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
 	defer cancel()
-	return repeat(ctx, func() error {
+	return repeat(ctx, worthRereading, func() error {
 		for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
 			if object.Err != nil {
 				return object.Err

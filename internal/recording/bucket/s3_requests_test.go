@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"kiteline.dev/kiteline/internal/ledger"
@@ -58,10 +59,27 @@ func inChunks(w http.ResponseWriter, r *http.Request, s3 http.Handler) {
 	_, _ = w.Write(answer.Body.Bytes())
 }
 
+// breakingOff ends the connection halfway through every other answer to a GET.
+func breakingOff() gateway {
+	var gets atomic.Int64
+	return func(w http.ResponseWriter, r *http.Request, s3 http.Handler) {
+		if r.Method != http.MethodGet || gets.Add(1)%2 == 0 {
+			s3.ServeHTTP(w, r)
+			return
+		}
+		answer := httptest.NewRecorder()
+		s3.ServeHTTP(answer, r)
+		maps.Copy(w.Header(), answer.Header())
+		w.WriteHeader(answer.Code)
+		_, _ = w.Write(answer.Body.Bytes()[:answer.Body.Len()/2])
+	}
+}
+
 func TestEveryCallWorksOnServicesAsTheyReallyAnswer(t *testing.T) {
 	for name, g := range map[string]gateway{
 		"SlowDown and 500": failingFirst(http.StatusServiceUnavailable, http.StatusInternalServerError),
 		"no length":        inChunks,
+		"broken answers":   breakingOff(),
 		"no length and no range": func(w http.ResponseWriter, r *http.Request, s3 http.Handler) {
 			if strings.HasPrefix(r.Header.Get("Range"), "bytes=-") {
 				r.Header.Del("Range")

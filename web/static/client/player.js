@@ -28,6 +28,8 @@ const PROBE_MS = 700;
 const LEAST_SEEK_S = 0.5;
 // A video runs dry up to this long before the end of its media, and a segment's first frame may come as long after its start.
 const GAP_MARGIN_S = 0.25;
+// An edge that cannot reach the stores marks no gaps, so a load that goes on failing asks for them this often.
+const GAP_CHECK_MS = 10_000;
 // The token of a browser that plays by itself is looked at this often.
 const TOKEN_CHECK_MS = 1000;
 
@@ -495,6 +497,7 @@ export class Player {
       this.#edges.get("replay.m3u8", asText(parseGaps)).then((gaps) => {
         this.#gaps = gaps;
         if (gaps.has(this.#next.segment)) this.#interrupt();
+        setTimeout(() => (this.#askedForGaps = false), GAP_CHECK_MS);
       }, () => {}); // The load that is failing meets the same refusal.
     }
     const [video, segment] = [this.#video, Math.floor(this.#video.currentTime + GAP_MARGIN_S)];
