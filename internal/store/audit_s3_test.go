@@ -324,7 +324,7 @@ func TestPacksThatTurnUpInABucketAfterARecoveryAskForAnother(t *testing.T) {
 		c.check(ledger.CloseWriter(ctx, c.kv, ledger.Writer{ID: 1, Settled: 3}))
 		givenUp := bucket.NewGivenUp(c.kv, c.s3)
 		first, _ := givenUp.Has(ctx, feed.PackID{Writer: 1, Seq: 1})
-		if third, err := givenUp.Has(ctx, feed.PackID{Writer: 1, Seq: 3}); !first || third || err != nil {
+		if third, err := givenUp.Has(ctx, feed.PackID{Writer: 1, Seq: 2}); !first || third || err != nil {
 			t.Error("the bucket does not say which pack is recorded as absent")
 		}
 		check := c.janitor("store").newRecoveryCheck("store")
