@@ -26,6 +26,9 @@ A store of the packs' cell must then have left its objection in this very ledger
 **Wrong guesses.** The first rule demanded a store's objection every time. An end-to-end test then failed in which the ledger is recovered on new machines, and the stores get the new `--join` only afterwards.
 The runbook allows that order, and for a cell that is alone the secret already says whose the stores are. So the objection is demanded only in doubt.
 
+The first watch took 6 s of silence for a dead ledger. An independent test then had S3 stall the superblock's writes for 8 s, and the command took a serving cell's bucket.
+The watch now has two halves, and each begins once S3 has answered the command's own write to that name, which is conditional and so changes nothing.
+
 At first every source that was no store was watched as a bucket. A test's wrapped stores were then asked for a superblock that they do not serve.
 
 **What it cannot see.** Take a copy of a cell with the same secret and name, while the original's ledger is down. If the copy has no store, or on S3 the original has none running, nothing tells that from a real loss. The manual gives a copy of a cell a secret of its own.

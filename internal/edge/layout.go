@@ -262,6 +262,9 @@ var errGivenUp = errors.New("a recovery has gone on without the pack")
 func skippingLost(ctx context.Context, givenUp *bucket.GivenUp) func(*feed.Head, feed.Part, readFunc) (locatedPart, error) {
 	return func(head *feed.Head, part feed.Part, read readFunc) (locatedPart, error) {
 		readOrGiveUp := func(ref feed.Ref) ([]byte, error) {
+			if givenUp.LostFromDisks(ctx, ref.Pack) {
+				return nil, errGivenUp
+			}
 			data, err := read(ref)
 			if err != nil && !errors.Is(err, errColdReads) && ctx.Err() == nil && givenUp.Lost(ctx, ref.Pack) {
 				return nil, errGivenUp

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"net"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
@@ -84,5 +86,24 @@ func TestAmongTooManyMissingPacksToListAGappedRecordingGoesOnPastThoseThatAreAbs
 		if givenUp.Lost(ctx, lost) != gapped || givenUp.Lost(ctx, held) {
 			t.Errorf("for a recording that the recovery found gapped (%v), the wrong packs are lost", gapped)
 		}
+	}
+}
+
+func TestAStoreThatIsDownIsNotAskedForAPackThatIsGivenUp(t *testing.T) {
+	c, ctx := newCell(t, 3), t.Context()
+	c.must(ledger.CloseWriter(ctx, c.kv, ledger.Writer{ID: writer, Settled: 1, Missing: []ledger.Span{{To: 1}}}))
+	c.stores[2].stop()
+	paused := c.listenAs("store-2")
+	record, _ := c.mirror.Node("store-2")
+	_, err := c.kv.Do(ctx, ledger.SetState(record, ledger.Down))
+	c.must(err)
+	c.mirror.Apply(c.kv.Since(ledger.StatePrefix, c.mirror.Rev()))
+	if !bucket.NewGivenUp(c.kv, c.client).LostFromDisks(ctx, feed.PackID{Writer: writer}) {
+		t.Error("the pack is not lost")
+	}
+	c.must(paused.(*net.TCPListener).SetDeadline(time.Now().Add(50 * time.Millisecond)))
+	if conn, err := paused.Accept(); err == nil {
+		conn.Close()
+		t.Error("the answer has waited for the store that is down")
 	}
 }

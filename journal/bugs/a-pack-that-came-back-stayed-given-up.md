@@ -16,12 +16,15 @@ A recovery also gives up every pack that a recording points into and that no sto
 
 A store takes nothing out of an eraser's records. An eraser notes a pack as absent before it deletes it, so the audit would then take the deletion for a loss.
 
+The first version read a lost pack, and then asked every store for its list. An independent test paused one store, and each request for the recording then waited for it twice.
+An edge now asks for the lists first, and asks no store that is down.
+
 **Cost.** Each request for a recording with gaps works out its layout again, from index pages that are mostly cached, and asks once more for each lost pack. On disks it fails while two stores do not answer.
 A recovery on S3 writes one object for every 1,024 packs, and lists their records.
 
 On disks a writer has at most 1,000 runs of missing packs, and more are merged into one. No download used to get past any of those. That of a recording which the recovery found gapped now goes by the stores' lists.
 
-**Test.** `TestAPackThatHasReturnedToTheBucketIsNeitherAGapNorGivenUp` and `TestAPackThatHasReturnedWithItsStoreIsNeitherAGapNorGivenUp` in `internal/store`. `TestADownloadLosesItsGapAsSoonAsThePartIsBack` in `internal/edge`.
+**Test.** `TestAPackThatHasReturnedToTheBucketIsNeitherAGapNorGivenUp`, `TestAPackThatHasReturnedWithItsStoreIsNeitherAGapNorGivenUp` and `TestAStoreThatIsDownIsNotAskedForAPackThatIsGivenUp` in `internal/store`. `TestADownloadLosesItsGapAsSoonAsThePartIsBack` in `internal/edge`.
 `TestARecoveryThatFindsAPackWithdrawsEveryRecordOfItsAbsence` and `TestTheLostLastPacksOfAMixerThatWasReplacedAreGivenUp` in `internal/recording/recovery`.
 
 **Role.** Store.

@@ -18,6 +18,7 @@ The entries belong to the room, so they are erased with its recording.
 | Save every event, and post them all again | Each recovery would send the whole history of every live room. |
 
 **What is left.** An event that the webhook has not accepted is lost if the ledger is lost within about a second of it, or while the stores are down. The `state` stands for it.
+So are the saved events of a room whose recording has been deleted, or that ended in its rehearsal, as an independent test showed. They are erased with the recording, since they name its users, and an entry that is no room's is never erased.
 A name is lost if its speaker had it for less than a part.
 
 **Cost.** A cell with a webhook writes up to two small packs a second, and reads each changed room's progress once more. Format: a new kind of entry, which older builds pass over and erase with its room.

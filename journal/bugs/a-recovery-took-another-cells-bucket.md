@@ -13,6 +13,6 @@ The new one took the live rooms for ended, and its retention erased all five seg
 Format: the bucket's shared superblock has a seal, which older builds skip.
 
 **Test.** `TestARecoveryLeavesTheBucketOfAnotherCellAlone` and `TestARecoveryLeavesTheStoresOfAnotherCellAloneWhileItsLedgerIsDown` in `e2e`.
-`TestARecoveryRefusesTheStoresOfAnotherCellWhoseLedgerIsDown` and `TestOnlyARunningLedgerMovesTheMarkOfABucket` in `internal/recording/recovery`.
+`TestARecoveryRefusesTheStoresOfAnotherCellWhoseLedgerIsDown`, `TestOnlyARunningLedgerMovesTheMarkOfABucket` and `TestARunningLedgerIsSeenThroughAnyStallOfItsSuperblocksWrites` in `internal/recording/recovery`.
 
 **Role.** Operation.

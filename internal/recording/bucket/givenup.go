@@ -84,6 +84,13 @@ func (g *GivenUp) Lost(ctx context.Context, id feed.PackID) bool {
 	}
 }
 
+// LostFromDisks is Lost in a cell of stores with disks, and false in any other.
+// Ask it before a read, which for a lost pack would wait for every store, even one that is down.
+func (g *GivenUp) LostFromDisks(ctx context.Context, id feed.PackID) bool {
+	_, onDisks := g.bucket.(*Disks)
+	return onDisks && g.Lost(ctx, id)
+}
+
 // lacks reports whether the bucket says that it has no such pack. To a node that may not list, AWS says so by denying access.
 func (s *S3) lacks(ctx context.Context, id feed.PackID) bool {
 	_, err := s.Tail(ctx, id, 1)
@@ -100,7 +107,11 @@ func (d *Disks) listAll(ctx context.Context, packRange pack.Range) ([]uint64, er
 	held, errs := make([][]uint64, len(stores)), make([]error, len(stores))
 	var asking sync.WaitGroup
 	for i, store := range stores {
-		asking.Go(func() { held[i], errs[i] = d.List(ctx, store, packRange) })
+		if store.State == ledger.Down {
+			errs[i] = fmt.Errorf("%s is down", store.Name)
+		} else {
+			asking.Go(func() { held[i], errs[i] = d.List(ctx, store, packRange) })
+		}
 	}
 	asking.Wait()
 	if errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil }); len(errs) >= min(Quorum, len(stores)) {

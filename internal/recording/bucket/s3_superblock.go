@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/url"
 	"path"
@@ -34,6 +35,21 @@ func (s *S3) SaveSuperblock(ctx context.Context, owner string, superblock ledger
 	}
 	if err != nil {
 		return fmt.Errorf("save the superblock of the S3 bucket %s: %w", s.bucket, err)
+	}
+	return nil
+}
+
+// TouchSuperblock returns nil once S3 has answered a write of the shared superblock that changes nothing.
+// The write is conditional on a free name. For a service that ignores that, it has the bytes that are there.
+func (s *S3) TouchSuperblock(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
+	defer cancel()
+	data, err := s.getOnce(ctx, s.superblockKey(""), "")
+	if err == nil {
+		_, err = s.putIfFree(ctx, s.superblockKey(""), data)
+	}
+	if err != nil && !says(err, minio.NoSuchKey) && !errors.Is(err, ErrNoConditions) {
+		return fmt.Errorf("see whether the superblock of the S3 bucket %s can be written: %w", s.bucket, err)
 	}
 	return nil
 }

@@ -72,7 +72,7 @@ func TestOnlyARunningLedgerMovesTheMarkOfABucket(t *testing.T) {
 			got, err := markMoves(t.Context(), func(context.Context) (ledger.Superblock, error) {
 				mark := strings.Fields(marks)[time.Since(began)/time.Second]
 				return ledger.Superblock{Name: mark[:1], HighWaterMark: ledger.HighWaterMark{Rev: int64(mark[1])}}, nil
-			})
+			}, context.Context.Err)
 			if got != running || err != nil {
 				t.Errorf("%s gives %v, %v", marks, got, err)
 			}
@@ -103,5 +103,30 @@ func TestARecoveryRefusesAnOriginalsStoresToItsCopy(t *testing.T) {
 	original.publish("theirs", "cd.")
 	if original.archive(); original.feeds("theirs") != "theirs=abcd" {
 		t.Errorf("the original has %s", original.feeds("theirs"))
+	}
+}
+
+func TestARunningLedgerIsSeenThroughAnyStallOfItsSuperblocksWrites(t *testing.T) {
+	for from := time.Duration(0); from < 6*time.Second; from += 700 * time.Millisecond {
+		for _, length := range []time.Duration{2 * time.Second, 5 * time.Second, 8 * time.Second, 25 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				stall := time.Now().Add(from)
+				stalled := func() bool { return !time.Now().Before(stall) && time.Since(stall) < length }
+				running, _ := markMoves(t.Context(), func(context.Context) (s ledger.Superblock, _ error) {
+					if s.HighWaterMark.Rev = time.Now().Unix(); stalled() {
+						s.HighWaterMark.Rev = stall.Unix()
+					}
+					return s, nil
+				}, func(context.Context) error {
+					if stalled() {
+						time.Sleep(length - time.Since(stall))
+					}
+					return nil
+				})
+				if !running {
+					t.Errorf("a stall of %v after %v hides the ledger", length, from)
+				}
+			})
+		}
 	}
 }

@@ -41,7 +41,7 @@ func (r *recovery) checkOwner(ctx context.Context, refusing []int) error {
 	var asking errgroup.Group
 	for _, i := range refusing {
 		asking.Go(func() error {
-			name, obeys, err := obeysALedger(ctx, r.sources[i])
+			name, obeys, err := r.obeysALedger(ctx, r.sources[i])
 			if obeys {
 				return fmt.Errorf("%s obeys a running ledger of cell %s, and --join leads to another, so nothing was changed. "+
 					"Check --store, --s3 and --join. If that cell's ledger is to be replaced, stop its control nodes first", name, cell)
@@ -60,32 +60,44 @@ func (r *recovery) checkOwner(ctx context.Context, refusing []int) error {
 }
 
 // obeysALedger reports whether some ledger still moves the high-water mark in a source's superblock, and names the source.
-func obeysALedger(ctx context.Context, s source) (name string, obeys bool, err error) {
+func (r *recovery) obeysALedger(ctx context.Context, s source) (name string, obeys bool, err error) {
 	switch s := s.(type) {
 	case storeSource:
 		name, obeys = "the store at "+s.addr, node.ObeysALedger(ctx, s.mesh, s.addr)
 	case s3Source:
-		name = "the bucket"
-		obeys, err = markMoves(ctx, s.Superblock)
+		touch := s.TouchSuperblock
+		if name = "the bucket"; r.dryRun {
+			touch = context.Context.Err
+		}
+		obeys, err = markMoves(ctx, s.Superblock, touch)
 	}
 	return name, obeys, err
 }
 
 // markMoves watches a bucket's shared superblock for long enough to see a writer die, and another take over and renew it.
 // After a ledger's end each node may still save the last mark that it had, so only a node's second new mark shows a running one.
-func markMoves(ctx context.Context, read func(context.Context) (ledger.Superblock, error)) (bool, error) {
+//
+// Silence shows nothing while S3 stalls the superblock's writes. So each half of the watch begins only once touch, which is
+// such a write, has been answered, and lasts the longer the slower that was.
+func markMoves(
+	ctx context.Context, read func(context.Context) (ledger.Superblock, error), touch func(context.Context) error,
+) (bool, error) {
 	last, err := read(ctx)
 	hasWritten := map[string]bool{}
-	for end := time.Now().Add(2 * node.StoreTimeout); err == nil && time.Now().Before(end); {
-		if !clock.Sleep(ctx, ledger.ProbeInterval) {
-			return false, ctx.Err()
-		}
-		var next ledger.Superblock
-		if next, err = read(ctx); err == nil && next.HighWaterMark != last.HighWaterMark {
-			if hasWritten[next.Name] {
-				return true, nil
+	for half := 0; half < 2 && err == nil; half++ {
+		began := time.Now()
+		err = touch(ctx)
+		for end := time.Now().Add(node.StoreTimeout + 2*time.Since(began)); err == nil && time.Now().Before(end); {
+			if !clock.Sleep(ctx, ledger.ProbeInterval) {
+				return false, ctx.Err()
 			}
-			hasWritten[next.Name], last = true, next
+			var next ledger.Superblock
+			if next, err = read(ctx); err == nil && next.HighWaterMark != last.HighWaterMark {
+				if hasWritten[next.Name] {
+					return true, nil
+				}
+				hasWritten[next.Name], last = true, next
+			}
 		}
 	}
 	return false, err
