@@ -1,0 +1,87 @@
+# The soak
+
+**The rule.** A test that is new or changed runs many times under `go run ./scripts/e2e -soak`, and each failure is traced. This page counts those runs.
+
+## Conditions
+
+All runs were on four cores of a busy 32-core machine. The soak pauses one of a test's processes at a time, and gives every second run another seed.
+
+| cores | load | pauses |
+|---|---|---|
+| shared | Half the usual booking, which kept the cores 95 to 100% busy. Tests took about 1.5 times as long as usual. | up to 300 ms, about two a second |
+| own | One or two tests at a time, beside package tests at idle priority or a build | up to 25 ms, two to four a second |
+
+The aim was 30 runs of each test at risk. Four cores did not allow that, and **these counts cannot show a failure in a hundred.**
+
+## End-to-end tests
+
+Of 179 runs of 61 tests, 6 failed. 34 tests ran once and passed, and are listed at the end.
+
+| test | cores | runs | failed | cause |
+|---|---|---|---|---|
+| `TestACellOutlivesAZoneAndThenItsLedger` | shared | 9 | 4 | All came in the first 6 runs: [a wait of 3 s also covered a ledger's start](../bugs/a-tests-short-wait-covered-a-ledgers-start.md). The test is mended. |
+| `TestASpeakerUnderNodeTalksWithChromium` | own | 14 | 2 | Both came in the first 6 runs, on full cores: [the client hung up a working connection](../bugs/a-working-connection-was-given-up-as-unreachable.md). It is fixed. |
+| `TestAGuestWhoHasStreamedByRTMPGetsTheRoleFromTheirSeat` | shared | 7 | 0 |  |
+| `TestAWholeTrackObeysAMuteAndAKickAndLastsAsLongAsItsRecording` | shared | 7 | 0 |  |
+| `TestNoQuarantinedFrameIsForwardedMixedOrInATrack` | shared | 7 | 0 |  |
+| `TestACellWaitsForAZoneUntilItsUpgradeIsFinished` | shared | 6 | 0 |  |
+| `TestAMuteAsTheRoomIsCutOffErasesNobodyElse` | shared | 6 | 0 |  |
+| `TestAMuteWhileTheRoomIsCutOffErasesNobodyElse` | shared | 6 | 0 |  |
+| `TestARestoredLedgerIsRecoveredWithoutAZone` | shared | 6 | 0 |  |
+| `TestChromiumTalksWithOnlyWhatReactNativeHas` | own | 6 | 0 |  |
+| `TestSignalingLeavesTheMembersWhileAnAPINodeIsUp` | shared | 6 | 0 |  |
+| `TestAPINodesNeitherBlockNorMissARecovery` | shared | 5 | 0 |  |
+| `TestARecordingPlaysToItsEndWithoutItsFirstPart` | shared | 5 | 0 |  |
+| `TestEventsThatTheWebhookHasNotAcceptedOutlastARecovery` | shared | 5 | 0 |  |
+| `TestRoomsThatNoMixerTakesPage` | shared | 5 | 0 |  |
+| `TestStoresWithNoByteFreeLetTwoMembersStartTheLedger` | shared | 5 | 0 |  |
+| `TestTheAPIBehindNginxOutlastsARollingRestart` | shared | 5 | 0 |  |
+| `TestAHandOverInTheStudioOutlastsAReloadAndSparesTheLinksOfGuests` | own | 4 | 0 |  |
+| `TestARecoveryLeavesTheBucketOfAnotherCellAlone` | shared | 4 | 0 |  |
+| `TestARecoveryLeavesTheStoresOfAnotherCellAloneWhileItsLedgerIsDown` | shared | 4 | 0 |  |
+| `TestASlotsFirstGOPSurvivesReordering` | own | 4 | 0 |  |
+| `TestHalfOfAFullRelaysRoomsTurnHostile` | own | 4 | 0 |  |
+| `TestPlayersSurfaceTheFeedsEventsLiveAndInReplay` | own | 4 | 0 |  |
+| `TestSpeechThatANarrowedUplinkDelaysIsInTheFeedOrTheSpeakersTrack` | own | 4 | 0 |  |
+| `TestARecoveryWithoutTwoStoresNeedsForce` | own | 3 | 0 |  |
+| `TestChromiumIsBackSoonAfterALongTimeWithoutANetwork` | own | 2 | 0 |  |
+| `TestSmallZombiesScenarioKeepsEveryPromise` | own | 2 | 0 |  |
+
+## Package tests
+
+Of the package tests that came after 8443550d, 264 ran about 3,700 times under the race detector, at idle priority on those cores. Each ran for 4 s or 30 times. None failed.
+The 90 tests of the later fixes ran 1084 times in the same way, and none failed.
+The first figures leave out `internal/relay`, `internal/node` and the simulation. One test of the ledger's members was run so by mistake, though it needs cores of its own. Its members did not start within a minute.
+
+## Runs that proved nothing
+
+The first runs had three tests and two builds on the four cores, with 80 runnable threads. Tests took two to eight times as long as usual, and 4 of 23 failed.
+In two of them the ledger or the control nodes did not answer, in one a player never played a message, and in one a kick took 1.2 s.
+
+A wrong guess caused some of that load. Where the kernel groups processes by session, `chrt --idle` yields only to its own session. The suite's background targets share the runner's session, so they do yield.
+
+## Thin margins
+
+**A kick while a speaker connects to a standby.** The native speakers' tests allow 1 s until a kicked guest is silent. It usually takes 20 to 120 ms, but took 0.9, 1.0 and 1.2 s on full cores.
+The relay that those tests kill comes back as the standby at about the time of the kick. The page then adds 18 transceivers in one task, which lasted 310 to 530 ms in Chromium on busy cores, and it handles no signal meanwhile.
+That is the likely cause, also of [the 591 ms](../failures-by-chance.md) that was seen once. Nothing was changed: a timer between the slots would be throttled in a hidden page, and would slow each failover.
+
+**The small stock scenario's poor listener** missed 5 to 37% of its video in 10 runs of the first 7 s, and 21% on average. The limit is 50%.
+It was [23% before](../chance-in-virtual-time.md#margins) the relay [stopped resending openings](../bugs/an-opening-was-resent-before-the-path-was-measured.md), so that fix has not removed this risk of about one run in a hundred.
+
+**The watch page on a narrow link** needs eight cores, and was not soaked. [Its margin](../adapting.md#why-a-fall-still-leaves-so-little) is as it was.
+
+## Tests that ran once
+
+- `TestABanGuardsTheRecordingOfARoomThatARecoveryEnded`, `TestAColdStartDoesWithoutAMemberWhoseDiskHangsAsItWaits`, `TestAControlNodeThatHearsNobodyErasesNothing`
+- `TestADisplacedNodeReturnsOnceItsNamesakeIsStopped`, `TestADrainEndsBesideMutedSpeakers`, `TestAFrozenRelayThatHasLostARoomWaitsForAStalledLink`
+- `TestAGoSpeakerKeepsItsSeatAndGetsItsRoleAtAHandOver`, `TestAKickBindsTheFeedWhileControlDoesNotHearTheRelay`, `TestAKickOrAnEndThatOvertakesABacklogKeepsWhatWasSaid`
+- `TestAMutedSpeakersSenderIsGivenNoVideo`, `TestAPauseOfTheOnlyRelayLeavesNoGap`, `TestAQuarantineInS3LastsAsLongAsItsRecording`
+- `TestAQuarantineOnDisksLastsAsLongAsItsRecording`, `TestARelayThatMissedAKickHandsInOnlyWhatCameBefore`, `TestARelayThatReturnsAfterTheEndIsStillHeard`
+- `TestARestartedEdgeNeverServesABannedUser`, `TestAnEncoderIsRecordedThroughALongPauseOfItsRelay`, `TestAnEncoderIsRecordedThroughAPauseOfItsRelay`
+- `TestAnEncoderIsRecordedThroughAShortPauseOfItsRelay`, `TestAnEncoderOutlivesADrain`, `TestAnEncoderOutlivesALongPauseOfItsRelayUntilAnotherConnects`
+- `TestAnEncoderOutlivesAPauseOfItsRelay`, `TestAnyCellKeepsTheQuarantineForTheOperator`, `TestChromiumsVideoIsRecordedThoughItCannotTellControl`
+- `TestFirefoxsVideoIsRecordedThoughItCannotTellControl`, `TestOnlyTheHostAndTheOperatorGetTracksThroughAnyCell`, `TestSeatsHandOversAndMessagesHoldBesideNodesOfTheLastRelease`
+- `TestTheLedgerDoesWithoutAFollowerWhoseDiskHangs`, `TestTheLedgerDoesWithoutALeaderWhoseDiskHangs`, `TestTheListOfNodesShowsRoomsWithoutAStandby`
+- `TestWhatALinkHoldsAtTheRoomsEndIsSaved`, `TestWhatIsMixedFromARestartedRelaysLogIsNotInTheTracksToo`, `TestWhatIsSentToARelayAsItStopsIsKept`
+- `TestWhatOnlyAStandbyThatLosesItsPostHasIsKept`
