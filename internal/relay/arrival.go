@@ -52,6 +52,8 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32, repair bool)
 	}
 	if d.Settle {
 		c.settle(now)
+	} else if d.Queued {
+		c.stateInterim(now, ssrc, p.Seq)
 	}
 	if d.Forward {
 		c.shareClock(now, p)

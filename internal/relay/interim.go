@@ -13,6 +13,13 @@ import (
 // memory. If this relay dies, both its next process and the other relay upload the records that have not been withdrawn. See
 // journal/bugs/waiting-packets-died-with-their-relay.md.
 
+// stateInterim writes the first interim record of a packet that has just been queued, if it may be from on air. The packet is then as
+// safe as one that is forwarded.
+func (c *conn) stateInterim(now clock.Time, ssrc uint32, seq int64) {
+	conditions := c.conditions(now)
+	c.queue.StateInterim(now, ssrc, seq, &conditions, func(d onair.Departure) { c.logInterim(now, d) })
+}
+
 // logInterim writes the interim record that says where a waiting packet is to go if this relay dies.
 func (c *conn) logInterim(now clock.Time, d onair.Departure) {
 	s := c.room

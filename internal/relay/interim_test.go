@@ -95,6 +95,29 @@ func TestABacklogThatAMuteOvertookIsSafeWithinHalfASecondOfItsArrival(t *testing
 	}
 }
 
+// The guest's last words are on a long link as the mute comes, so each waits for its verdict.
+func TestAWaitingPacketOutlivesItsProcessAsSoonAsAForwardedOneDoes(t *testing.T) {
+	t.Parallel()
+	const onItsWay, toTheDisk = 250 * ms, 30 * ms
+	for death := 100 * ms; death < 600*ms; death += 35 * ms {
+		c, g := withoutRTCP(t, false, wire{delay: onItsWay}, func(c *cell) { c.openStores(1 << 30) })
+		r, mixer := c.relays[primary], c.bothSources()
+		c.run(5 * time.Second)
+		c.change(room.Mute, g.id)
+		muted := c.now
+		c.run(death)
+		arrivedInTime := min(muted, c.now.Add(-onItsWay-toTheDisk))
+		offsets := feed.Offsets{{Source: 1, Before: r.core.watermark.Add(-2 * exportEvery)}}
+		r.restart()
+		r.core.store.End(testRoom, offsets)
+		saved := r.handedIn(func(addendum.Run) bool { return true })
+		saved.got, saved.quarantined = append(saved.got, mixer.got...), append(saved.quarantined, mixer.quarantined...)
+		if lost := saved.speechLost(g, muted.Add(-time.Second), arrivedInTime); lost > 0 {
+			t.Errorf("a death %v after the mute loses %v of speech", death, lost)
+		}
+	}
+}
+
 // inTrackAfter returns how long a relay must outlive the start of a drain, for the first second of the backlog to be in its track.
 // The relay's death is given as a function that returns what is saved after it.
 func inTrackAfter(t *testing.T, die func(*overtaken) *testSubscriber, setups ...func(*guest)) time.Duration {

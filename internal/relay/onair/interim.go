@@ -1,6 +1,8 @@
 package onair
 
 import (
+	"slices"
+
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/trunk"
@@ -16,6 +18,20 @@ type interim struct {
 	latest   clock.Time
 	verdict  room.Verdict
 	since    uint64 // Interval.Since, for a packet that is on air
+}
+
+// StateInterim gives a packet that [Queue.Admit] has just queued its first interim departure, if it needs one. It narrows no bounds, so it
+// takes the same time however many packets wait.
+func (q *Queue) StateInterim(now clock.Time, ssrc uint32, seq int64, c *Conditions, leave func(Departure)) {
+	s, t := settlement{Queue: q, Conditions: c, now: now, leave: leave}, q.track(ssrc)
+	for i := range slices.Backward(t.entries) {
+		if e := &t.entries[i]; e.Seq == seq && e.waits() {
+			if e.state != logged { // A logged packet is on disk already.
+				s.stateInterim(e, s.forecastOf(&track{entries: t.entries[i : i+1]}, 0), false)
+			}
+			return
+		}
+	}
 }
 
 // stateInterim updates the interim departure of a waiting entry to the verdict on e, which is that entry's forecast.
