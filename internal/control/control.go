@@ -124,8 +124,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s.catalog, s.deleter = catalog.New(saved.Read), catalog.NewDeleter(n.Ledger, saved.Write)
 	s.tracks, s.uploads = newTrackReaders(saved.Read), newUploads(saved.Write)
 	s.tracks.bucket = saved
-	s.ledgerFormat = func() int { return n.Ledger.Superblock().Format }
-	s.upgrading.Store(s.ledgerFormat() < format.Version)
+	s.upgrading.Store(n.Ledger.Superblock().Format < format.Version)
 	n.Webhook, n.Peers = config.Webhook != "", config.Peer
 	registrar := catalog.NewRegistrar(n.Ledger, saved.Write)
 	s.register, s.registerAccess = registrar.Register, registrar.RegisterAccess
@@ -212,9 +211,8 @@ type server struct {
 	register       func(context.Context, room.ID, *feed.Head) error // See [catalog.Registrar].
 	registerAccess func(context.Context, room.ID, room.Participants) error
 	registerUnsent func(context.Context, room.ID, catalog.Unsent) error
-	upgrading      atomic.Bool // The ledger has an older format. See upgrade.go.
-	sawOlderNode   atomic.Bool // The list of nodes has had one since awaitUpgrade last looked.
-	ledgerFormat   func() int
+	upgrading      atomic.Bool                    // The ledger has an older format. See upgrade.go.
+	sawOlderNode   atomic.Bool                    // The list of nodes has had one since awaitUpgrade last looked.
 	lastCatalog    atomic.Pointer[ledger.Catalog] // that the batcher has seen
 
 	endsSeen     sync.Map // See endSeen.
@@ -264,7 +262,6 @@ func newServer(
 	s.register = func(context.Context, room.ID, *feed.Head) error { return nil }
 	s.registerAccess = func(context.Context, room.ID, room.Participants) error { return nil }
 	s.registerUnsent = func(context.Context, room.ID, catalog.Unsent) error { return nil }
-	s.ledgerFormat = func() int { return format.Rolling }
 	s.storesLacking = func() error { return nil }
 	s.memberList = func() ledger.Members { return ledger.Members{} }
 	s.viewerKeys = token.NewViewerKeys(secret)

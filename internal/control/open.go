@@ -6,7 +6,6 @@ import (
 	"net/http"
 
 	"kiteline.dev/kiteline/internal/control/federation"
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/recording/catalog"
 	"kiteline.dev/kiteline/internal/room"
@@ -61,11 +60,6 @@ func (s *server) openKeyed(ctx context.Context, key string, ask *api.NewRoom, ep
 
 // openHere opens a room in this cell, or finds it open.
 func (s *server) openHere(ctx context.Context, r *Request) (api.CreatedRoom, *api.Error) {
-	if r.Open.Policy().NoQuarantine { // An older node would refuse the room's head, or forget the choice.
-		if refusal := s.requireFormat(ctx, format.Quarantine); refusal != nil {
-			return api.CreatedRoom{}, refusal
-		}
-	}
 	if refusal := s.open(ctx, r); refusal != nil {
 		return api.CreatedRoom{}, refusal
 	}

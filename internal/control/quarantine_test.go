@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/recording/pack"
@@ -142,17 +141,4 @@ func TestEachWayOfOpeningARoomCanRefuseAQuarantine(t *testing.T) {
 	if res, answer := f.raw("POST /v1/rooms", operator, "", `{"quarantine":"false"}`); res.StatusCode != api.BadRequest.Status() {
 		t.Errorf("a choice that is no boolean gets %s", answer)
 	}
-}
-
-func TestARoomWithoutAQuarantineWaitsForTheUpgrade(t *testing.T) {
-	t.Parallel()
-	f, ctx := newFront(t, Config{Admission: "off"}), t.Context()
-	old, operator := f.addOldEdge(t, format.Quarantine-1), token.ForOperator(secret, time.Hour)
-	const without = `{"engine":"synthetic","quarantine":false}`
-	if _, answer := f.raw("POST /v1/rooms", operator, "", without); !strings.Contains(answer, old.Name) {
-		t.Errorf("beside a node that would forget the choice, the opening gets %s", answer)
-	}
-	must(f.operator.CreateRoom(ctx, api.NewRoom{Engine: room.Synthetic, Quarantine: new(true)}))
-	must(ledger.Register(ctx, f.kv, old))
-	must(f.operator.CreateRoom(ctx, api.NewRoom{Engine: room.Synthetic, Quarantine: new(false)}))
 }

@@ -18,17 +18,6 @@ import (
 // A cell is upgraded one node at a time. A node of an older format would drop what it does not know from a room's record,
 // or fail to enforce it. So a request that needs a later format waits until the upgrade is finished, which shuts such nodes out.
 
-// predates reports whether the cell may have nodes from before a format.
-func (s *server) predates(version int) bool { return s.upgrading.Load() && s.ledgerFormat() < version }
-
-// requireFormat returns a refusal while the cell has nodes from before a format.
-func (s *server) requireFormat(ctx context.Context, version int) *api.Error {
-	if !s.predates(version) {
-		return nil
-	}
-	return s.finishUpgrade(ctx)
-}
-
 // finishUpgrade returns nil once the ledger has this build's format, and otherwise the refusal for what needs that.
 func (s *server) finishUpgrade(ctx context.Context) *api.Error {
 	if !s.upgrading.Load() {

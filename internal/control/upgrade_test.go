@@ -23,7 +23,6 @@ func (f *front) addOldEdge(t *testing.T, version int) ledger.Node {
 	}
 	res := must(f.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.NodeKey(old.Name), old), ledger.PutIdentity(identity)}}))
 	for _, s := range f.servers {
-		s.ledgerFormat = func() int { return version }
 		s.upgrading.Store(true)
 		_ = s.mirror.WaitFor(ctx, res.Rev)
 	}
@@ -33,11 +32,11 @@ func (f *front) addOldEdge(t *testing.T, version int) ledger.Node {
 func TestWhatTheBuildBeforeCannotHoldWaitsForTheLastNodesUpgrade(t *testing.T) {
 	f, ctx := newFront(t, Config{}), t.Context()
 	s, old := f.servers[0], f.addOldEdge(t, format.Rolling)
-	if r := s.requireFormat(ctx, format.Version); r == nil || r.Code != api.Unavailable || !strings.Contains(r.Reason, old.Name) {
+	if r := s.finishUpgrade(ctx); r == nil || r.Code != api.Unavailable || !strings.Contains(r.Reason, old.Name) {
 		t.Errorf("beside an old node, a request that needs the new format gets %v", r)
 	}
 	must(ledger.Register(ctx, f.kv, old))
-	if r := s.requireFormat(ctx, format.Version); r != nil {
+	if r := s.finishUpgrade(ctx); r != nil {
 		t.Errorf("after the upgrade, the request gets %v", r)
 	}
 	if must(ledger.ReadIdentity(ctx, f.kv)).Format != format.Version {

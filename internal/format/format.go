@@ -8,7 +8,7 @@
 //   - Add, and never change or reuse. An older build skips a new field of a JSON record, a new tagged field of a head,
 //     or a new kind of track, and drops the field when it rewrites the record. If that does no harm, neither number rises.
 //   - If it would lose data or give a wrong answer, raise Version, once for each release, and give the new thing a constant below.
-//     Store it only once the ledger has that format. In control, requireFormat refuses a request until then.
+//     Store it only once the ledger has that format. In control, finishUpgrade gives the refusal until then.
 //   - A changed message needs a new route, or a higher OwnWire. Serve the old one too, until the next release.
 //
 // `make upgrade` checks that under load.
@@ -38,8 +38,6 @@ const Version = 10
 
 // These are the formats from which a cell may use what an older node would misread.
 const (
-	// Quarantine is for streams and tracks of unverified media, which an older relay could forward and an older mixer would drop.
-	Quarantine = 9
 	// InterimRecords is for a relay's records of the packets that await their verdicts, which an older relay would forward.
 	InterimRecords = 10
 	// ZoneQuorums is for a store's note that it has audited its packs under the cell's zones. An older node may still

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/wire/trunk"
 )
@@ -37,7 +36,7 @@ func TestAQuarantinedStreamIsCommittedWithThePartsAndIsNeverMixed(t *testing.T) 
 
 func TestARoomWithNoQuarantineCommitsNone(t *testing.T) {
 	s := newTaping(t, false)
-	s.room.FollowPolicy(feed.Policy{NoQuarantine: true}, format.Quarantine)
+	s.room.FollowPolicy(feed.Policy{NoQuarantine: true})
 	s.stream = trunk.QuarantineStream(1)
 	s.run(3 * time.Second)
 	if s.wantAllKept(func(logged) bool { return true }); len(s.quarantined)+len(s.saved) > 0 {

@@ -28,10 +28,8 @@ type tracks struct {
 // KeepWholeTracks has the room save all that its speakers send on air, in their best simulcast layers.
 func (r *Room) KeepWholeTracks() { r.tracks.Whole = true }
 
-// FollowPolicy says whether the room has a quarantine, by its policy and the format of the cell's ledger. Until then it has none.
-func (r *Room) FollowPolicy(p feed.Policy, cellFormat int) {
-	r.tracks.Policy, r.tracks.Format = p, max(r.tracks.Format, cellFormat)
-}
+// FollowPolicy says whether the room has a quarantine.
+func (r *Room) FollowPolicy(p feed.Policy) { r.tracks.Policy = p }
 
 // Watermark takes the word that the room has received each packet that reached a source before upTo, and is past that source's
 // committed offset. The driver gives it ahead of each of the source's runs, and ahead of each cut. It may repeat, or go back.

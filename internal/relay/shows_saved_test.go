@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/mixer/leftover"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	saved "kiteline.dev/kiteline/internal/recording/track"
@@ -32,7 +31,6 @@ func newSavedShow(t *testing.T, seed uint64) *savedShow { return newShow(t, seed
 func (played *show) saved() *savedShow {
 	s := &savedShow{show: played, inTrack: map[frameID]uint8{}, inQuarantine: map[frameID]uint8{}}
 	s.misplaced = map[frameID]time.Duration{}
-	s.keeper.Format = format.Quarantine
 	s.keeper.Seat(s.now.Add(roomLead), new(s.seats))
 	for _, r := range s.relays {
 		r.testSubscriber(trunk.Local, epoch).deliver = func(run trunk.Run) { s.keeper.Receive(run) }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mixer"
 	cutrule "kiteline.dev/kiteline/internal/mixer/cut"
@@ -233,7 +232,7 @@ func (m *mixerNode) follow(id room.ID, state ledger.Room) {
 	}
 	p.placement = state.Placement
 	if !m.cell.noQuarantine {
-		p.FollowPolicy(state.Placement.Booking.Policy, format.Quarantine)
+		p.FollowPolicy(state.Placement.Booking.Policy)
 	}
 	p.Seat(m.clock(), state.Seats, state.SeatsRev)
 	m.publisher.Seat(id, state.Seats, state.SeatsRev)

@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/recording/catalog"
 	"kiteline.dev/kiteline/internal/recording/commitlog"
@@ -34,7 +33,6 @@ type intake struct {
 	write             func(context.Context, pack.Pack) error
 	now               func() clock.Time
 	log               *slog.Logger
-	format            func() int // of the ledger
 	bytes, unverified *prometheus.CounterVec
 	// awaitWitnesses returns once no copy of the ledger can pass without the changes so far.
 	awaitWitnesses func(context.Context) error
@@ -48,7 +46,6 @@ func newIntake(kv ledger.KV, d duties, now func() clock.Time, log *slog.Logger, 
 		kv: kv, catalog: d.catalog, read: d.bucket.Read, write: d.bucket.Write, now: now, log: log,
 		heads:          &commitlog.Reader{Read: d.bucket.Read, Parallel: parallelPacks},
 		awaitWitnesses: func(context.Context) error { return nil },
-		format:         func() int { return format.Version },
 
 		turn: semaphore.NewWeighted(1), next: feed.PackID{Writer: rand.Uint64()},
 		bytes: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
@@ -89,7 +86,7 @@ func (in *intake) add(ctx context.Context, logs []addendum.Log) error {
 		return err
 	}
 	for i, d := range drafts {
-		d.quarantines = d.Head.Quarantines(max(in.format(), logs[i].LeastFormat()))
+		d.quarantines = !d.Head.NoQuarantine
 		if undecided := d.judge(logs[i].Unsaved(d.Head.Offsets), logs[i].Later); len(undecided) > 0 {
 			in.log.Warn("late media stays out of the tracks until a relay shows that it was on air", "room", d.Room)
 			d.hold(undecided)

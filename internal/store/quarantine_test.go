@@ -7,7 +7,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
@@ -72,23 +71,16 @@ func TestAnAirLogThatARecoveryHasCutShortShowsNothingToBeOffAir(t *testing.T) {
 }
 
 func TestAStoreCountsWhatARoomWithNoQuarantineDrops(t *testing.T) {
-	for name, prepare := range map[string]func(*show){
-		"it was opened so": func(s *show) {
-			head := feed.Head{Profile: feed.Thin, Policy: feed.Policy{NoQuarantine: true}}
-			_, err := s.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(showID), head.Encode())}})
-			s.must(err)
-			s.handInAt(storeClock(), unverified('x', 15))
-		},
-		"the ledger is of old": func(s *show) { s.intake.format = func() int { return format.Quarantine - 1 } },
-	} {
-		s, joined := offAirFrom10To20(t, room.Mute, room.Unmute)
-		prepare(s)
-		s.handInAt(storeClock(), dated('a', joined, 5), dated('x', joined, 11), dated('x', joined, 15), dated('x', joined, 21))
-		s.wantSaved("a")
-		s.wantQuarantined("")
-		if dropped := testutil.ToFloat64(s.intake.unverified.WithLabelValues("false")); dropped != 2 {
-			t.Errorf("if %s, it counts %v packets", name, dropped)
-		}
+	s, joined := offAirFrom10To20(t, room.Mute, room.Unmute)
+	head := feed.Head{Profile: feed.Thin, Policy: feed.Policy{NoQuarantine: true}}
+	_, err := s.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(showID), head.Encode())}})
+	s.must(err)
+	s.handInAt(storeClock(), unverified('x', 15))
+	s.handInAt(storeClock(), dated('a', joined, 5), dated('x', joined, 11), dated('x', joined, 15), dated('x', joined, 21))
+	s.wantSaved("a")
+	s.wantQuarantined("")
+	if dropped := testutil.ToFloat64(s.intake.unverified.WithLabelValues("false")); dropped != 2 {
+		t.Errorf("it counts %v packets", dropped)
 	}
 }
 

@@ -96,7 +96,6 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	}
 	intake := newIntake(n.Ledger, d, n.Clock.Now, n.Log, n.Metrics)
 	intake.awaitWitnesses = n.AwaitWitnesses
-	intake.format = func() int { return n.Ledger.Superblock().Format }
 	n.Mesh.Mux.Handle("POST "+addendum.Route, addendum.Handler(intake.save))
 	if err := n.Announce(ctx, d.report); err != nil {
 		return err

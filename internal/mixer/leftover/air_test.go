@@ -25,6 +25,7 @@ func unmutedAt(t *testing.T, frame int64) (*rig, func(n int64, stamp capture.Bou
 // The sender stalls across its unmute, and then sends all at once on a connection whose relay has nothing to date that by.
 func TestSpeechThatLaterPacketsShowToPrecedeAnUnmuteIsNotSaved(t *testing.T) {
 	r, send := unmutedAt(t, 50)
+	r.Policy.NoQuarantine = true
 	for n := int64(46); n <= 52; n++ {
 		send(n, capture.Bounds{Capture: frameTime(52), Error: 10 * time.Millisecond})
 	}
@@ -45,6 +46,7 @@ func TestASuccessorSavesNoContextFromUnderAVideoPause(t *testing.T) {
 		seats.VideoPauses = []room.VideoPause{{Version: 3, Speaker: room.Host, From: frameTime(0), To: frameTime(2)}}
 		seats.MakeRoom(frameTime(2).Add(passed))
 		r := &rig{t: t}
+		r.Policy.NoQuarantine = true
 		r.Seat(frameTime(2).Add(passed), &seats)
 		r.film(0, 20, 0, 1, 2, 3)
 		r.want(Cut{Mixed: shown(0, 2)}, "-3")
@@ -106,6 +108,7 @@ func TestAPictureThatMayPrecedeTheCamerasReturnIsNotSaved(t *testing.T) {
 	seats := room.Seats{Version: 3, Seat: [room.MaxSeats]room.Seat{{Speaker: room.Host, Since: 1}}}
 	seats.VideoPauses = []room.VideoPause{{Version: 3, Speaker: room.Host, From: frameTime(0), To: frameTime(2).Add(-30 * time.Millisecond)}}
 	r := &rig{t: t}
+	r.Policy.NoQuarantine = true
 	r.Seat(frameTime(2), &seats)
 	for n := int64(1); n <= 3; n++ {
 		p := trunk.Packet{Video: true, VP8: true, Marker: true, Seq: n, Time: 9000 * n, Payload: []byte{0x10}}
@@ -131,6 +134,7 @@ func TestACopyThatComesFirstCostsNoSpeechAfterAMissedUnmute(t *testing.T) {
 	for name, cuts := range map[string]int{"the copy is open": 0, "it is refused": 1, "it is forgotten": 3} {
 		t.Run(name, func(t *testing.T) {
 			r, seats := newRig(t), room.Seats{Version: 3}
+			r.Policy.NoQuarantine = true
 			seats.Seat[0], seats.FirstSince[0], seats.OnAirAt[0] = room.Seat{Speaker: room.Host, Since: 3}, 1, frameTime(100)
 			seats.Revocations.Latest = []room.Revocation{{Version: 2, Speaker: room.Host, Since: 1}}
 			seats.Revocations.Latest[0].Relayed = frameTime(50)

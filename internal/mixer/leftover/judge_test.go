@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc/capture"
 	"kiteline.dev/kiteline/internal/wire/trunk"
@@ -23,7 +22,6 @@ type moderated struct {
 
 func newModerated(t *testing.T) *moderated {
 	m := &moderated{rig: &rig{t: t}}
-	m.Format = format.Quarantine
 	m.change(room.Join, 0)
 	return m
 }
@@ -163,29 +161,18 @@ func TestAPacketThatTheLedgerNeverSpeaksForEndsInTheQuarantine(t *testing.T) {
 }
 
 func TestARoomWithNoQuarantineCountsWhatItDrops(t *testing.T) {
-	for name, prepare := range map[string]func(*moderated){
-		"it was opened so":     func(m *moderated) { m.Policy.NoQuarantine = true; m.send(quarantined, straggler, 120) },
-		"the ledger is of old": func(m *moderated) { m.Format = format.Quarantine - 1 },
-	} {
-		m := newModerated(t)
-		m.change(room.Mute, 50)
-		prepare(m)
-		m.send(stream, sound, 40, 55, 56, 120)
-		if m.want(Cut{}, "-40"); m.last.Unverified != 2 || m.last.Quarantined {
-			t.Errorf("if %s, the result is %+v", name, m.last)
-		}
-		m.answer()
-		if m.want(Cut{}, ""); m.last.Unverified != 0 || m.last.Offsets.Of(1) <= frameTime(120) {
-			t.Errorf("if %s, the result after the ledger's answer is %+v", name, m.last)
-		}
-	}
-}
-
-func TestAQuarantinedStreamShowsThatTheLedgerHasItsFormat(t *testing.T) {
 	m := newModerated(t)
-	m.Format = format.Quarantine - 1
-	m.send(quarantined, straggler, 1)
-	m.want(Cut{}, "q1")
+	m.change(room.Mute, 50)
+	m.Policy.NoQuarantine = true
+	m.send(quarantined, straggler, 120)
+	m.send(stream, sound, 40, 55, 56, 120)
+	if m.want(Cut{}, "-40"); m.last.Unverified != 2 || m.last.Quarantined {
+		t.Errorf("the result is %+v", m.last)
+	}
+	m.answer()
+	if m.want(Cut{}, ""); m.last.Unverified != 0 || m.last.Offsets.Of(1) <= frameTime(120) {
+		t.Errorf("the result after the ledger's answer is %+v", m.last)
+	}
 }
 
 func TestAVerdictDoesNotDependOnHowManyRevocationsTheSeatsStillList(t *testing.T) {
@@ -201,7 +188,6 @@ func TestAVerdictDoesNotDependOnHowManyRevocationsTheSeatsStillList(t *testing.T
 					m.write(room.Mute, 1001+2*i)
 				}
 				m.rig = &rig{t: t, later: 80 * time.Second}
-				m.Format = format.Quarantine
 				m.Seat(frameTime(1100), &m.seats)
 				late, want := straggler, "-20 -40 -5 q60"
 				if late.Video, late.VP8, late.Unmutes = video, video, 1; video {

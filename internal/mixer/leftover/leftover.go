@@ -15,7 +15,6 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/room"
@@ -53,9 +52,8 @@ type Receipt struct {
 type Keeper struct {
 	// Whole has it save the packets that are mixed too.
 	Whole bool
-	// Policy is the room's, and Format that of the cell's ledger. They say whether the room has a quarantine.
+	// Policy is the room's, and says whether it has a quarantine.
 	Policy feed.Policy
-	Format int
 
 	arrivals
 	air    air
@@ -103,9 +101,6 @@ func (k *Keeper) Watermark(source uint64, upTo clock.Time) {
 
 // Receive keeps a copy of a run, and shares it. The run has at most [trunk.MaxRun] bytes.
 func (k *Keeper) Receive(run trunk.Run) Copy {
-	if run.Stream.Quarantined() { // Its relay has heard of the ledger's format, perhaps before we have.
-		k.Format = max(k.Format, format.Quarantine)
-	}
 	if k.blocks.bytes > maxHeld {
 		k.sort() // That drops the duplicates, and a long replay may have each packet four times.
 	}
@@ -279,7 +274,7 @@ func (k *Keeper) Cut(c Cut) Result {
 		}
 	}
 	k.unfinished = c.Unfinished
-	s := settlement{Keeper: k, Cut: c, quarantines: k.Policy.Quarantines(k.Format)}
+	s := settlement{Keeper: k, Cut: c, quarantines: !k.Policy.NoQuarantine}
 	// Speech goes first, in case the part has no room for everything.
 	for _, video := range [...]bool{false, true} {
 		for _, f := range k.flows {

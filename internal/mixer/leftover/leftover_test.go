@@ -218,6 +218,7 @@ func TestAKeeperHoldsLittleHoweverLongTheShow(t *testing.T) {
 
 func TestAudioThatWasPostponedPastARevocationIsSaved(t *testing.T) {
 	r := newRig(t)
+	r.Policy.NoQuarantine = true
 	seats := room.Seats{Version: 2}
 	seats.Revocations.Latest = []room.Revocation{{Version: 2, Speaker: room.Host, Since: 1}}
 	seats.Revocations.Latest[0].Relayed = frameTime(50)

@@ -2,8 +2,6 @@ package feed
 
 import (
 	"time"
-
-	"kiteline.dev/kiteline/internal/format"
 )
 
 // MaxRetention is the longest that a room may ask for: 100 years.
@@ -18,9 +16,4 @@ type Policy struct {
 	Retention time.Duration `json:"retention,omitempty"`
 	// NoQuarantine has relays, mixers and stores drop and count the media that they would otherwise put in the room's [Quarantine].
 	NoQuarantine bool `json:"no_quarantine,omitempty"`
-}
-
-// Quarantines reports whether the room keeps unverified media, in a cell whose ledger has a format.
-func (p Policy) Quarantines(cellFormat int) bool {
-	return !p.NoQuarantine && cellFormat >= format.Quarantine
 }

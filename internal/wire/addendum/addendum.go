@@ -12,9 +12,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/trunk"
@@ -49,14 +47,6 @@ type Log struct {
 	Vouched room.AirLog // The name is on the wire: gob sends it.
 	// OffsetsApply says that no offset has passed any of the runs without saving it. One may have, if a replay could not read the run.
 	OffsetsApply bool
-}
-
-// LeastFormat returns a format that the ledger has reached, as far as the log shows. A store may hear of that after the relay.
-func (l *Log) LeastFormat() int {
-	if slices.ContainsFunc(l.Runs, func(run Run) bool { return run.Stream.Quarantined() }) {
-		return format.Quarantine
-	}
-	return 0
 }
 
 // AllowForClock widens the slack of the runs by how far their relay's clock is ahead of the store's, which reads now.
