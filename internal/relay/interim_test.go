@@ -277,22 +277,33 @@ func TestABacklogThatWaitsAtAFormerRelayOutlivesThatRelaysDisk(t *testing.T) {
 	}
 }
 
-// The relays are cut off, and have missed an unmute. The speech that follows is off air for all that they know.
-func TestSpeechAfterAnUnheardUnmuteOutlivesARelayThatHasLongBeenCutOff(t *testing.T) {
-	t.Parallel()
+// lostInACut returns how much speech is saved nowhere, if the relays are cut off, later miss an unmute, and then die.
+// That speech is off air for all that they know.
+func lostInACut(t *testing.T, unmuteAfter, deathAfter time.Duration) time.Duration {
 	var disks [2]*volatileDisk
 	c, g := withoutRTCP(t, false, clean, func(c *cell) { disks = c.attachDisks() })
 	mixer := c.bothSources()
 	c.change(room.Mute, g.id)
 	c.run(2 * time.Second)
 	c.loseTouch()
-	c.run(4 * time.Second)
+	c.run(unmuteAfter)
 	unmuted := c.now
-	c.run(2 * time.Second)
+	c.run(deathAfter)
 	died := c.now
-	if lost := c.savedAfterDeath(disks, mixer).speechLost(g, unmuted, died.Add(-500*ms)); lost > 0 {
+	return c.savedAfterDeath(disks, mixer).speechLost(g, unmuted, died.Add(-500*ms))
+}
+
+func TestSpeechAfterAnUnheardUnmuteOutlivesARelayThatHasLongBeenCutOff(t *testing.T) {
+	t.Parallel()
+	if lost := lostInACut(t, 4*time.Second, 2*time.Second); lost > 0 {
 		t.Errorf("%v of speech is saved nowhere", lost)
 	}
+}
+
+func TestSpeechAfterAnUnheardUnmuteOutlivesARelayThatHasJustBeenCutOff(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "A relay that dies within 3 s of missing an unmute loses the speech since then")
+	bug.Measure("the seconds of speech that are saved nowhere", lostInACut(t, 0, time.Second).Seconds(), 0, 0.5)
 }
 
 // The standby follows the primary by another subscription once it has a listener, and by the first again when that has gone.
