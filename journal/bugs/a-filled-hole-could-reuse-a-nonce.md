@@ -10,6 +10,6 @@ A new packet could make the ring grow, when the source's bitrate had risen or th
 A listener without RTX gets a retransmission under the same SSRC and sequence number, and so the same nonce. It was made from the record, and so had other bytes. With AES-GCM, whoever captures both can forge packets to that listener.
 Chromium and Firefox negotiate RTX, and were not affected.
 
-**Test.** `TestAFilledHoleIsRetransmittedAlikeThoughItsRingGrows` fails within its first 200 packets without the fix.
+**Test.** `TestAFilledHoleIsRetransmittedAlikeThoughItsRingGrows` fails within its first 200 packets without the fix, and `TestVideoWithoutRTXIsRetransmittedAlikeAsItsBitrateRises` in 12 of its 24 seeds.
 
 **Role.** Relay.

@@ -14,6 +14,6 @@ That first bucket served whoever came first. An independent test had four hosts 
 
 **Cost.** On small disks, large changes beyond an even share wait while others use up the rest. A change that is not of a seat is encoded once more.
 
-**Test.** `TestHostsWhoRewriteTheLargestMetadataDoNotFillTheSmallestControlDisks` in e2e, and `TestGreedyHostsLeaveOthersTheirShareOfLargeChanges` in internal/control.
+**Test.** `TestHostsWhoRewriteTheLargestMetadataDoNotFillTheSmallestControlDisks` in e2e, and `TestGreedyHostsLeaveOthersTheirShareOfTheWrites` in internal/control. [One budget for all writes](../ledger-budget.md) has since replaced this one.
 
 **Role.** Control.

@@ -26,6 +26,8 @@ The bucket was then halved. With it alone, four runs took about 3,000 bans in 25
 **Cost.** On small disks, up to 300 ms for a change in such a room. Five defragmentations held their member for 48 to 180 ms. A disk with space to spare does neither, and other rooms' changes take one more comparison.
 Each such room may still write three times a second at each node, so dozens of them at full rate need more than the smallest disk.
 
+[One budget for all writes](../ledger-budget.md) has since replaced the first part, and can refuse the ban of a user who is absent.
+
 **Test.** `TestRoomsWithAThousandBansDoNotFillTheSmallestControlDisks` in e2e, and `TestAShortDiskGetsBackTheSpaceOfABurstAndLosesNothing` in ledger/member.
 
 **Role.** Ledger.

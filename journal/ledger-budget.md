@@ -1,0 +1,37 @@
+# What callers may write to the ledger
+
+**The rule.** The batcher charges each transaction's real size to one budget, which follows the smallest member's disk. While the disks are tight, a room may also keep only its share. Withdrawals are charged, and never refused.
+
+## The problem
+
+Three independent tests filled control disks of 256 MB, each with requests that were within their allowance: [large metadata](bugs/large-metadata-filled-the-control-disks.md), [many bans](bugs/many-bans-fill-small-control-disks.md) and [timed messages](bugs/timed-messages-filled-the-control-disks.md). The first two each got a budget that recognized its own case, and the third passed between them.
+
+A member's disk holds its log, its database, and two reserves that each follow the database's size. So the database's file costs 3.5 times its size, and grows by 16 MB at a time. On 256 MB, it may have 34 MB before admission closes, and about 87 before the member cannot restart.
+It holds two things: every version that was written in the last 10 s, and what the live rooms keep. By calculation, 100 rooms at all their allowances would keep 760 MB of answers after ten minutes, so bounding the rate alone is not enough.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Count unsaved messages in the budget for large records | The next large field would pass between the budgets again. |
+| A key for each message | A new format, and every other change would still be unbounded. |
+| Decide the round, and undo it if it is over the budget | Deciding changes the file in place, so each refusal would take a second read. |
+| **Ask whether the payer has credit, and charge the size afterwards** | Chosen. The debt is at most one write, and the batcher measures each write in any case. |
+| Refuse at once when there is no credit | Fourteen callers who ban in one room would each pay for the whole record. A wait of up to 300 ms lets them share one write. |
+| Refuse every room once the disks are tight | One host could stop all invitations in the cell. |
+| A fixed share of kept bytes at all times | A long show on a cell with space to spare would be refused for nothing. |
+| Let a member whose database has outgrown its disk start from a copy without the history | Not built. By calculation the first report's load leaves about 70 MB of log that is not yet in the database's file, and replaying that needs the space again. So the database must not get that large. |
+
+The budget is each control node's own, so it needs no writes. With more than three nodes, each gets less.
+A member now shrinks its database at the same free space at which the disks count as tight, and not only at half of that. Otherwise they would stay tight after a burst.
+
+## Figures
+
+FIGURES
+
+## What is left
+
+- The share of kept bytes counts details that have since been deleted, so a room that has rewritten much metadata reaches it early.
+- Openings, placements and images are not charged. Admission, the relays' limit on offers and a count for each room bound them.
+- An etcd of the operator's reports no disk, and has no budget.
+- A member whose database has outgrown its disk all the same waits until the operator gives it more space.
