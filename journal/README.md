@@ -66,7 +66,8 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Ids before requests](ids-before-requests.md): a signed id opens a room in one cell, and one home cell records bare keys.
 - [Rolling upgrades](rolling-upgrades.md): the format rises when the last node is new, which shuts older builds out.
 - [Polls between cells](polls-between-cells.md) go to five cells a round, so they do not grow with the service.
-- [A hand-over](hand-over.md): a token that a former host has seen gives no role, and the client in the seat claims its own.
+- [A hand-over](hand-over.md): a token that a former host has seen gives no role, and the hand-over binds the role to the secret of the client in the seat.
+- [What callers may write](ledger-budget.md): one budget for the real size of each write, and a share of what rooms keep.
 - [Whose seat it is](whose-seat.md): a seat belongs to the client that has connected, and not to the one that joined last.
 - [The allowance of timed messages](message-allowance.md): limits of their own, and what 144,000 of them reach.
 - [Callers](callers.md): limits, keys and places among the asks belong to one caller, even in an audience that shares a token.
@@ -129,6 +130,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [What is left to save in sending](cost-of-sending.md): the kernel and AES-GCM, and exact prefetching.
 - [Prefetching](prefetching.md) a batch's speakers takes an eighth off a relay.
 - [Our own SRTP](own-srtp.md), and what it really gained.
+- [One packet for each nonce](nonces.md): the cipher remembers each recent tag, and refuses another.
 - [Aligning](aligning.md) free-running cameras to a fixed grid.
 - [The mixer's CPU](mixer-cpu.md) is 1.35 times its fixed work. It keeps one copy of each packet, and lateness adds no work.
 - [One deadline](one-deadline.md), when a room's viewers run dry, orders a mixer's cutting and packing.

@@ -263,3 +263,10 @@ func TestAFollowerInTheSeatIsGivenItsRoleAndMissesNoEvent(t *testing.T) {
 		})
 	}
 }
+
+// Stored records, and the session of a WHIP request's key, have hashes that were made by hashOf.
+func TestARelayAndControlAgreeOnAClientsSecret(t *testing.T) {
+	if name := "a \"name\" \xff"; room.SecretOf(name) != hashOf(name) {
+		t.Error("the hashes differ")
+	}
+}

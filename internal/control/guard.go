@@ -48,7 +48,7 @@ func hashOfName(name string) uint64 {
 	if name == "" {
 		return 0
 	}
-	return hashOf(name)
+	return room.SecretOf(name)
 }
 
 // guard checks the token before anything else of a request is read.

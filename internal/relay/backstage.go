@@ -24,6 +24,7 @@ func (a *roomSpec) setStaging(seats *room.Seats) {
 	a.rehearsal, a.videoOnAt, a.videoUnmutes = seats.Rehearsal, seats.VideoOnAt, seats.VideoUnmutes
 	a.version, a.revocations = seats.Version, seats.Revocations
 	a.pauses, a.forgottenPauses = seats.VideoPauses, seats.ForgottenPauses
+	a.setSecrets(seats)
 	for i := range seats.Seat {
 		a.hearsBackstage[i] = seats.HearsBackstage(seats.Seat[i].Speaker)
 		a.seats[i].VideoMuted = seats.WithholdsVideo(i)

@@ -1,6 +1,9 @@
 package room
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 )
@@ -11,6 +14,12 @@ import (
 
 // Secrets has, for some speakers, the hash of a client's name. None is 0.
 type Secrets map[Speaker]uint64
+
+// SecretOf returns the hash of a client's name.
+func SecretOf(client string) uint64 {
+	sum := sha256.Sum256(fmt.Appendf(nil, "[%q]", client))
+	return binary.BigEndian.Uint64(sum[:])
+}
 
 // NoteHostsInvitation records that a host has seen the token of a new guest.
 func (s *Seats) NoteHostsInvitation(guest Speaker) {
