@@ -29,6 +29,7 @@ Control worked out who that was at each claim, from the seat's list of clients, 
 - **A host's promotion of their own invitee needs no secret.** Guests are numbered in order, so the number of guests at the last hand-over tells whom a former host may have a token of.
 - **A renewed token of a host's invitee counts as the invitation.** It can do no more than that, and expiring it killed the copied links of guests who had stepped out.
 - **A plain guest never gets a clean token.** One whose renewed token has expired gets one that names the former host. A first version gave a clean one, so a host could sit in an absent guest's seat and wait for that guest's promotion. The mark is a new field, because the Go package of 0.8.0 gives up if a claim leaves it with a token that names an inviter.
+  An independent test found two faults in that. Our own Go package gave up at the new mark too. And the packages of 0.8.0 never claim with such a token, so its holder got no later role. The token now carries its client's secret, and gives a role that is bound to that with no further claim.
 - **A relay closes the connections that other clients are still setting up** in a seat whose role is bound, and puts off an offer that a control node has passed by older seats. A host could otherwise get an answer first, and finish the handshake after the hand-over.
 - **A stream under a former host's key ends,** since control cannot tell the guest's encoder from the host's.
 

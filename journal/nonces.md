@@ -26,4 +26,4 @@ It also showed that two tests' speakers reuse indexes on purpose, so test speake
 
 ## Cost
 
-COST
+By calculation, each SSRC that a connection sends on takes 292 bytes, and a slot's video 4 more for each record beyond 64. That is about 6 KB for a browser that listens to five others.

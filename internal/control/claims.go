@@ -32,8 +32,9 @@ func hasExpired(seats *room.Seats, who, maker room.Speaker) bool {
 }
 
 // lacksRole reports whether a speaker has a role that their token does not give, because a former host has made it.
-func lacksRole(seats *room.Seats, who, seenBy room.Speaker) bool {
-	return makerIsDeposed(seats, seenBy) && seats.Moderates(who)
+// secret is the token's: one that a plain guest has claimed gives a role that is later bound to the same client.
+func lacksRole(seats *room.Seats, who, seenBy room.Speaker, secret uint64) bool {
+	return makerIsDeposed(seats, seenBy) && seats.Moderates(who) && (secret == 0 || secret != seats.Identities.Secrets[who])
 }
 
 func makerExpired() *api.Error {
@@ -125,7 +126,7 @@ func (u *update) secretOf(who room.Speaker) uint64 {
 // checkToken refuses a change for which a token from a former host is no longer good.
 func (u *update) checkToken(c *room.Change, r *Request) *api.Error {
 	expired := hasExpired(&u.Seats, c.By, r.Maker)
-	if !expired && (u.Seats.Ended || !lacksRole(&u.Seats, c.By, r.SeenBy)) {
+	if !expired && (u.Seats.Ended || !lacksRole(&u.Seats, c.By, r.SeenBy, r.secret)) {
 		return nil
 	}
 	var allowed []room.Op
@@ -157,7 +158,7 @@ func (u *update) checkToken(c *room.Change, r *Request) *api.Error {
 // checkOfferer refuses an offer under an invitation that lacks its speaker's role, unless its client has the speaker's secret.
 func (s *server) checkOfferer(ctx context.Context, r *ledger.Room, o *api.Offer) *api.Error {
 	c := holder(ctx)
-	if !lacksRole(&r.Seats, c.Speaker, c.SeenBy()) {
+	if !lacksRole(&r.Seats, c.Speaker, c.SeenBy(), c.Secret) {
 		return nil
 	}
 	files, err := ledger.ReadFiles(ctx, s.ledger, []room.ID{r.ID})
@@ -178,19 +179,20 @@ func (s *server) claim(ctx context.Context, in *inRoomBody[api.ClaimRequest]) (*
 	}
 	claim := &Request{Room: in.Room, Change: room.Change{Op: claimToken, Speaker: c.Speaker, By: c.Speaker}, Session: hashOf(in.Body.Client)}
 	_, refusal = s.submit(ctx, claim)
-	return respond(api.Claim{Token: s.signAt(claimed(&claim.State.Seats, c.Holder), s.clock.Now())}, refusal)
+	return respond(api.Claim{Token: s.signAt(claimed(&claim.State.Seats, c.Holder, claim.Session), s.clock.Now())}, refusal)
 }
 
-// needsClaim reports whether a token falls short of what its speaker may do.
+// needsClaim reports whether a token falls short of what its speaker may do, or would at the next hand-over.
 func needsClaim(seats *room.Seats, h token.Holder) bool {
-	return hasExpired(seats, h.Speaker, h.Maker) || lacksRole(seats, h.Speaker, h.SeenBy())
+	return hasExpired(seats, h.Speaker, h.Maker) || lacksRole(seats, h.Speaker, h.SeenBy(), 0)
 }
 
-// claimed returns the holder of the token that a claim gives in exchange for h's.
-func claimed(seats *room.Seats, h token.Holder) token.Holder {
+// claimed returns the holder of the token that a claim under a secret gives in exchange for h's.
+func claimed(seats *room.Seats, h token.Holder, secret uint64) token.Holder {
 	own := token.Speaker(h.Room, h.Speaker)
 	if own.User = h.User; !seats.Moderates(h.Speaker) {
-		own.FormerHost = h.SeenBy() // The former host may have sat in an absent guest's seat, to wait for that guest's promotion.
+		// The former host may have sat in an absent guest's seat, to wait for that guest's promotion.
+		own.FormerHost, own.Secret = h.SeenBy(), secret
 	}
 	return own
 }

@@ -75,14 +75,14 @@ func (s *seatSearch) ask(w *seatWorld, h token.Holder, op room.Op, who room.Spea
 // claim returns the token that a client has after a claim.
 func (s *seatSearch) claim(w *seatWorld, h token.Holder, client string) token.Holder {
 	if needsClaim(&w.seats, h) && s.ask(w, h, claimToken, h.Speaker, client) {
-		return claimed(&w.seats, h)
+		return claimed(&w.seats, h, hashOf(client))
 	}
 	return h
 }
 
 // connect reports whether an offer is passed on, and then has the relay take the connection.
 func (s *seatSearch) connect(w *seatWorld, h token.Holder, client string) bool {
-	denied := lacksRole(&w.seats, h.Speaker, h.SeenBy()) && s.update(w).secretOf(h.Speaker) != hashOf(client)
+	denied := lacksRole(&w.seats, h.Speaker, h.SeenBy(), h.Secret) && s.update(w).secretOf(h.Speaker) != hashOf(client)
 	if denied || s.seat(w) < 0 || hasExpired(&w.seats, h.Speaker, h.Maker) || isReplaced(&w.seats, h.Speaker, client) {
 		return false
 	}

@@ -270,3 +270,35 @@ func TestARelayAndControlAgreeOnAClientsSecret(t *testing.T) {
 		t.Error("the hashes differ")
 	}
 }
+
+// The packages of 0.8.0 do not know that such a token names a former host, and so never claim with it.
+func TestAPlainGuestsClaimedTokenGivesTheRoleThatTheirClientGetsLater(t *testing.T) {
+	t.Parallel()
+	for _, role := range []room.Op{room.Promote, room.HandOver} {
+		p := newFront(t, Config{}).panel()
+		ctx, cancel := context.WithTimeout(t.Context(), room.AnswerLife)
+		defer cancel()
+		who := p.invite(api.InvitationRequest{})
+		renewed := must(p.as(ada).Token(ctx, p.id, who)).Token
+		guest := p.device("guest", renewed)
+		must(guest.change(room.Join))
+		p.catchUp()
+		var exchanged string
+		err := guest.FollowAs(ctx, p.id, guest.name, func(s api.Signal) {
+			switch {
+			case s.Seats != nil && s.Seats.Host == room.Nobody:
+				must(p.do(ada, room.HandOver, ben))
+			case s.Token != "" && exchanged == "":
+				exchanged = s.Token
+				must(p.do(ben, role, who))
+				must(p.operator.As(exchanged).Change(ctx, p.id, room.Mute, ada))
+				refused(t, api.Unauthorized)(p.operator.As(renewed).Bans(ctx, p.id))
+			case s.Event != nil && s.Event.Op == room.Mute:
+				must(p.operator.EndRoom(ctx, p.id))
+			}
+		})
+		if err != nil {
+			t.Errorf("the guest's stream has ended with %v", err)
+		}
+	}
+}

@@ -138,7 +138,7 @@ func (s *server) change(ctx context.Context, id room.ID, k Keyed, c room.Change)
 func (s *server) submit(ctx context.Context, r *Request) (room.Event, *api.Error) {
 	id := r.Room
 	r.Caller, r.Maker, r.SeenBy = holder(ctx).caller(), holder(ctx).Maker, holder(ctx).SeenBy()
-	r.roams = holder(ctx).address.IsValid()
+	r.roams, r.secret = holder(ctx).address.IsValid(), holder(ctx).Secret
 	r.Change.Operator, r.Change.Actor = r.Caller.Role == token.Operator, holder(ctx).User
 	if refusal := s.findOperatorsRestreams(ctx, r); refusal != nil {
 		return room.Event{}, refusal
@@ -271,6 +271,7 @@ func (s *server) follow(ctx context.Context, in *struct {
 	st.operator, st.maker, st.seenBy = holder(ctx).Role == token.Operator, holder(ctx).Maker, holder(ctx).SeenBy()
 	renewed := token.Speaker(st.room, st.who)
 	renewed.User, renewed.Maker, renewed.Inviter, renewed.FormerHost = holder(ctx).User, st.maker, holder(ctx).Inviter, holder(ctx).FormerHost
+	st.secret, renewed.Secret = holder(ctx).Secret, holder(ctx).Secret
 	sign := func() string { return s.signAt(renewed, s.clock.Now()) }
 	// With no bookmark, nothing says whether a cold start has undone an event that the client has heard.
 	st.mayHaveUndone = in.Bookmark == "" && in.After > 0 && r.Seats.Identities.Timeline != s.signals.timelineHash()

@@ -57,7 +57,7 @@ func (s *server) checkRank(ctx context.Context, least room.Rank) *api.Error {
 		return nil
 	}
 	switch seats, refusal := s.readRoles(ctx); {
-	case refusal == nil && lacksRole(seats, c.Speaker, c.SeenBy()):
+	case refusal == nil && lacksRole(seats, c.Speaker, c.SeenBy(), c.Secret):
 		return roleUnclaimed(c.Room)
 	case refusal != nil || seats.RankOf(c.Speaker) >= least:
 		return refusal

@@ -23,10 +23,14 @@ type meteredLedger struct {
 }
 
 func (m *meteredLedger) Do(ctx context.Context, t ledger.Txn) (ledger.Result, error) {
-	if t.Size() > 0 && len(t.If) > 0 || slices.ContainsFunc(t.Then, func(op ledger.Op) bool { return op.Txn != nil }) {
+	if writes(t) {
 		m.bytes += t.Size()
 	}
 	return m.KV.Do(ctx, t)
+}
+
+func writes(t ledger.Txn) bool {
+	return slices.ContainsFunc(t.Then, func(op ledger.Op) bool { return op.Value != nil || op.Txn != nil && writes(*op.Txn) })
 }
 
 func setLedgerDisk(w *World, free int64) {

@@ -57,12 +57,12 @@ func (c *Client) FollowAs(ctx context.Context, id room.ID, client string, hear f
 		}
 	}}
 	for {
-		mayClaim := c.hasHostsToken()
+		used, mayClaim := c.Bearer(), c.hasHostsToken()
 		err := f.run(ctx)
 		if CodeOf(err) != Unauthorized || !mayClaim {
 			return err
 		}
-		if claim(); c.hasHostsToken() {
+		if claim(); c.Bearer() == used { // A plain guest's new token still names the former host.
 			return err
 		}
 	}

@@ -44,6 +44,8 @@ type Holder struct {
 	Inviter room.Speaker `json:"inviter,omitempty"`
 	// FormerHost is the Maker of the token that a plain guest has exchanged for this one. It counts as that host's invitation.
 	FormerHost room.Speaker `json:"former_host,omitempty"`
+	// Secret is that of the client which has made the exchange. The token gives a role that is bound to it. See [room.Secrets].
+	Secret uint64 `json:"secret,omitempty,string"`
 	// Edge says that an edge has signed this token for itself, to seat an encoder. The tokens that it gets reach no speaker.
 	Edge bool `json:"edge,omitempty"`
 }
