@@ -26,4 +26,12 @@ It also showed that two tests' speakers reuse indexes on purpose, so test speake
 
 ## Cost
 
-By calculation, each SSRC that a connection sends on takes 292 bytes, and a slot's video 4 more for each record beyond 64. That is about 6 KB for a browser that listens to five others.
+These are four alternating runs on one core of a busy machine, of the same code with and without the call of the guard.
+
+| benchmark | without | with |
+|---|---|---|
+| `BenchmarkSeal/ours`, ns a packet | 404, 302, 305, 354 | 406, 329, 372, 343 |
+| `BenchmarkLoop/app/loss=0.05/spread=900/load=0.6`, ns a packet | 3,421, 2,991, 2,388, 2,602 | 3,442, 2,607, 2,989, 2,941 |
+| the same, MB allocated for 120 rooms | 354.3 | 360.7 |
+
+Sealing takes about 20 ns more, which is under 1% of the loop's time for a packet. The loop's own means differ by 5%, but its runs differ by up to 40%, so they neither confirm that nor show more. The memory is 54 KB a room, or 9 KB a speaker.
