@@ -14,7 +14,8 @@ func TestAnOfferFromBeforeAHandOverTakesNoSeatFromTheSuccessor(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	core, successor := c.relays[primary].core, guests[1].id
 	offer := func(client string, rev int64) (*conn, error) {
-		ours, err := core.admit(c.now, trunk.Offer{Room: testRoom, Speaker: successor, Client: client, Revision: rev}, testOffer, rtc.NewCredentials())
+		o := trunk.Offer{Room: testRoom, Speaker: successor, Client: client, Revision: rev}
+		ours, err := core.admit(c.now, o, testOffer, rtc.NewCredentials())
 		return core.byUfrag[ours.Ufrag], err
 	}
 	copied, _ := offer("the host's copy", handedOverAt-1)
