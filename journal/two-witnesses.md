@@ -61,3 +61,17 @@ These are the same on the wire as honest speech. [The limits](../docs/limits.md#
 
 - **A visit with no prompt packet has no forward date.** If a speaker comes to a relay within a stall, a jump is a silence, a pause is invisible, and a fast clock errs by its share of the time. Of 200 shows with jumps ahead and moves in stalls, five failed so, by up to 1.3 s.
 - **Timestamps that have stood still, and later jump or run fast,** are a queue inside the sender that drains. The error is at most the time for which they stood, and never over 30 s.
+
+## The random shows
+
+`go test ./internal/relay -run NoSendersClock -shows 6400` plays 800 shows of each of six kinds of sender. They leave the two cases above out where they can foresee them. Before this change, 36 of 120 such shows failed. Six of the 4,800 still do.
+
+|show|what fails|why|
+|-|-|-|
+|`reports_ahead_browser200366`|Two frames from the first 40 ms of a mute reach the mixer, though not the track.|Its timestamps had stood still, and its reports were 0.5 s ahead.|
+|`paused_microphone_stock200317`|3 frames are lost.|Its timestamps stood still within a stall, and it moved before that ended.|
+|`jump_ahead_stock200667`|2 pictures are lost.|It jumped within a stall, and moved before that ended.|
+|`loss_around_a_move_browser200581`|0.6 s are lost.|A queue in the sender passed for a pause, and it visited the standby within a stall.|
+|`loss_around_a_move_stock200432`, `reports_ahead_encoder200503`|1 s and 2 pictures are lost.|A queue in the sender drained within a stall, and later evidence raised the lower bound past a mute.|
+
+In the last two the forward date was right. To ask it too before a backlog is dropped would put them in the quarantine. That has not been tried: it must not apply while the lag is unknown, or it would store whole mutes.

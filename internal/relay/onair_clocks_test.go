@@ -184,3 +184,23 @@ func TestAJumpInAVisitThatBeginsInAStallDatesNoMutedSpeechBeforeTheMute(t *testi
 	s.guest.ahead[rtc.Audio] = jump
 	bug.Measure("seconds of muted speech in the track", s.mutedSpeechSaved(muted), 0, jump.Seconds())
 }
+
+func TestAPauseInAVisitThatBeginsInAStallDatesNoMutedSpeechAfterTheUnmute(t *testing.T) {
+	t.Parallel()
+	const pause = time.Second
+	bug := knownbug.Expect(t, "Timestamps that go wrong just as a backlog would drain can date muted speech on air")
+	s := calmShow(t, 0)
+	s.revoke(room.Mute)
+	muted := s.now
+	s.guest.stall(5 * time.Second)
+	s.play(500 * ms)
+	s.move()
+	s.play(2 * time.Second)
+	unmuted := s.unmute()
+	s.guest.silent = true
+	s.play(pause)
+	s.guest.silent, s.guest.ahead[rtc.Audio] = false, -pause
+	s.play(8 * time.Second)
+	leaked := time.Duration(s.speechInTrack(muted.Add(ms), unmuted)) * 20 * ms
+	bug.Measure("seconds of muted speech in the track", leaked.Seconds(), 0, pause.Seconds())
+}

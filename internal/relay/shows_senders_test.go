@@ -46,7 +46,7 @@ func (s *savedShow) moveAmidLoss() {
 }
 
 // visitIsUndated reports whether the guest's visit to its relay may have had no prompt packet yet, or its last visit may have had none.
-// Only the sender's clock dates such a visit, and a jump or a pause there cannot be seen on the wire. docs/limits.md describes that.
+// Only the sender's clock dates such a visit, and a jump there is the same on the wire as a silence. docs/limits.md describes that.
 func (s *show) visitIsUndated() bool {
 	return s.now.Sub(s.movedAt) < 8*time.Second && s.now.Sub(s.calmAt) < 4*time.Second
 }
@@ -100,9 +100,6 @@ func (g *guest) reportBothKindsAhead(d time.Duration) {
 
 // pauseMicrophone has the audio stop, and its timestamps stand still.
 func (s *savedShow) pauseMicrophone() {
-	if s.visitIsUndated() {
-		return
-	}
 	d := s.between(300*ms, 5*time.Second)
 	s.note("for", d)
 	s.guest.silent = true
@@ -127,7 +124,7 @@ func (s *show) repairByAllMeans() {
 	for _, e := range s.guest.ends {
 		sent[e] = map[rtc.Header]plain{}
 	}
-	s.guest.protected = !s.queues // Its parity would overtake its queue.
+	s.guest.protected = true
 	s.guest.wrap = func(e *end, h rtc.Header, payload []byte) (rtc.Header, []byte) {
 		if sent[e][rtc.Header{SSRC: h.SSRC, Seq: h.Seq}] = (plain{h, payload}); h.SSRC != rtc.AudioSSRC {
 			return h, payload

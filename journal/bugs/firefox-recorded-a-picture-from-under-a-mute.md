@@ -10,6 +10,16 @@
 
 **Cost.** After an unmute, video follows audio by up to 0.5 s in both browsers, where one of them mostly had both at once. Firefox may still open with an old frame, from before the client heard of the mute.
 
-**Test.** `TestAMutedSpeakersSenderIsGivenNoVideo` in e2e.
+**What is left.** Between two peers in one page, Firefox repeated its last frame once a second while the next source had none. We gave the sender a black canvas before taking its track away.
+
+|the black track stayed for|the repeated frame was|
+|-|-|
+|no black track|the old picture, in 2 of 2|
+|no time|the old picture, in 2 of 2|
+|100 ms|black, in 1 of 1|
+
+That is not in the client. A wait there would hold up the sender's next change, such as a move between relays. To leave the black track on the sender, with its encodings inactive, needs no wait. It changes what every browser does at each move, and has not been tried.
+
+**Test.** `TestAMutedSpeakersSenderIsGivenNoVideo` in e2e. `TestFirefoxOpensItsNextVideoWithNoEarlierPicture` is expected to fail.
 
 **Role.** Relay.
