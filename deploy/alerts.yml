@@ -22,6 +22,10 @@ groups:
         expr: increase(kiteline_relay_log_dropped_bytes_total[5m]) > 0
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has neither disk nor memory for media that is not saved. Free its disk, and bring back the mixers and the stores."}
+      - alert: KitelineRelaySocketOverflows
+        expr: increase(kiteline_relay_overflowed_datagrams_total[5m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} could not read all that came, and may have lost speech. Look for a pause, a flood, or something else on its cores."}
       - alert: KitelineDiskRots
         expr: increase(kiteline_store_damaged_packs_total[1h]) > 0
         labels: {severity: ticket}

@@ -2,7 +2,8 @@
 
 **The rule.** A loop sends listeners video only while no datagram has waited in its socket for over 40 ms. It serves its rooms oldest
 first, so the newest lose their video first, after [those that cost much more than their price](bugs/hostile-room-costs-more.md). If its backlog grows even so, the kernel drops the incoming video of an eighth of the
-speakers after another, until it stops growing. Audio is never given up. The code is `internal/relay/shed.go`.
+speakers after another, until it stops growing. If its socket is a third full by then, [all video goes at once, and reading outranks sending](#when-the-socket-runs-out-of-room).
+The code is `internal/relay/shed.go`.
 
 | | at 108a10a | now |
 |---|---|---|
@@ -88,6 +89,44 @@ We take the lateness without a fault for the other work, but did not prove it. T
 
 `BenchmarkLoop`, old and new at once on each of three cores, was at first 0.1 to 1.0% slower. With one test moved out of the loop over
 slots it is between 0.5% faster and 0.7% slower, in eight pairs.
+
+## When the socket runs out of room
+
+One eighth for each step was too slow at 90% stolen, where a step takes 140 ms and adds a fifth of the socket's 32 MiB.
+[The kernel then dropped speech](bugs/an-overloaded-relay-lost-speech.md). In these runs the relay that survived another's death had all rooms on one core,
+and lost a share of that core for 8 s. Admission took a different number of speakers each time, and other work shared the machine. Each row is one run.
+
+| | stolen | speakers | datagrams that overflowed | speech saved nowhere |
+|---|---|---|---|---|
+| an eighth for each step | 90% | 507 | 27,791 | 153 s |
+| all video at once, when the socket is 30% full | 90% | 462 | 5,322 | 72 s |
+| and read on for up to 400 ms while it is that full | 90% | 396 | 0 | 0 |
+| the same at a third, with no limit on reading | 90% | 492 | 0 | 0 |
+| the same | 95% | 461 | 33,502 | 390 s |
+| **the same, reading only up to the step's start, as it is now** | 90% | 600 | **0** | **0** |
+
+**Dropping all video is not enough.** With none left, 12,000 to 13,000 datagrams a second still came. The loop read about 900 in 40 to 60 ms, and then sent for 60 to 100 ms.
+The backlog grew to 2.4 s, and the socket overflowed 3 s into the fault. Reading alone took in about 18,000 a second, which is 5.5 µs of CPU for each, other goroutines included.
+
+**So a crowded socket is read first,** up to what had come when the step began. If that takes over 500 ms, the loop handles it as a pause: it logs the
+media and sends listeners none of it. That last tier needed no new state. The bound is for floods, which keep a socket full of datagrams that are
+only tens of milliseconds old. Without it, a stranger could have kept a loop from sending at all.
+
+**The fill alone does not turn the filter on.** A stall of 250 ms fills half of the socket, and a healthy loop empties it again in a few tens of milliseconds. So the backlog must also have
+grown from one round of reading to the next, or the socket have overflowed. The filter goes back to its level as soon as the socket is empty, and NACKs then repair a short gap. Pauses of 250, 250 and 450 ms
+turned no filter on and cost no datagram.
+
+**Linux frees a socket's memory a quarter at a time,** unless the reader catches up. So an overflow outlasts a pause by the time that it takes to read 8 MiB. After a pause of 2 s that was
+61 ms and 384 datagrams, against 41,113 in the pause. The filter now gives the first free quarter to audio.
+
+**The kernel has one count for overflows and for the filter's drops** (`SO_MEMINFO`). The loop tells them apart by whether the socket is full just before a read, since only a read makes room.
+Video that was shed while the socket was full counts as overflow: 127,889 against the true 33,502 in the run at 95%. An overflow that begins and ends within one `recvmmsg` is taken for shed video.
+
+**A second socket for video was rejected.** `SO_REUSEPORT` with a classic BPF program would give audio a buffer and a count of its own, even in a pause. But the kernel picks the socket before it
+splits a GSO batch. In a trial, a batch of two video packets and an audio packet went whole to the video's socket, where that audio would be shed or overflow. A socket filter runs on each segment.
+And the second row shows that audio alone overflows a socket.
+
+**Not tried:** copying datagrams to a queue in memory, unprocessed. The system call is about two fifths of reading, so that could reach about 95% for as long as the memory lasts. It would hold seconds of speech that no disk has, as the socket does.
 
 ## Wrong guesses
 

@@ -33,6 +33,8 @@ const (
 	countOverAllowance
 	countShed
 	countVideoDropped
+	countFiltered
+	countOverflowed
 	countReplayed
 	countTrunkStalled
 	countPeerDelayed
@@ -66,6 +68,10 @@ var countNames = [counts]struct{ name, help string }{
 	countShed:              {"shed_rooms", "Times that a room's listeners were sent no video for over 1 s, because their loop was late."},
 	countVideoDropped: {
 		"video_drops", "Times that a loop that could not keep up stopped reading the video of another eighth of its speakers.",
+	},
+	countFiltered: {"filtered_datagrams", "Datagrams that the kernel dropped while their socket had room: shed video, and bad checksums."},
+	countOverflowed: {
+		"overflowed_datagrams", "Datagrams that the kernel dropped while their socket was full. Audio may be among them, and is then lost.",
 	},
 	countReplayed:        {"replays", "Subscriptions started with a replay."},
 	countTrunkStalled:    {"trunk_stalls", "Steps in which a subscriber was too far behind to be sent anything."},

@@ -29,6 +29,8 @@ type roomPresence struct {
 	codecs                       []room.CodecChoice
 	problems                     []problem.Problem
 	shared                       problem.Set // those that all of the room's speakers have
+	overflows                    int         // the loop's shedder.overflows
+	mediaAt                      clock.Time  // the latest arrival of RTP from any speaker
 }
 
 // newContact returns the contact of a speaker whom the ledger shows in a seat for the first time.
@@ -49,6 +51,7 @@ func (s *roomState) notePresence(now clock.Time) {
 		}
 		last := &seat.contact
 		for c := range seat.conns {
+			p.mediaAt = max(p.mediaAt, c.rtpAt)
 			// Until its first STUN check, a connection's heard is the time of its offer.
 			if last.expected = max(last.expected, c.heard); len(c.checked) > 0 {
 				last.received = max(last.received, c.heard)
@@ -71,7 +74,11 @@ func (s *roomState) notePresence(now clock.Time) {
 func (s *roomState) noteProblems(now clock.Time, p *roomPresence) {
 	p.shared = s.presence.shared
 	if sheds := s.shed(now) || s.core.shedder.dropped() > 0; sheds && s.listeners() > 0 {
-		p.shared.Note(now, problem.Video, problem.Shed, "the relay is overloaded, and gives up video to keep the audio")
+		p.shared.Note(now, problem.Video, problem.Shed, "the relay is overloaded, and gives up video before audio")
+	}
+	// The kernel does not say whose datagrams it has dropped, so every room that has been sending is told.
+	if p.overflows = s.core.shedder.overflows; p.overflows > s.presence.overflows && p.mediaAt > s.presence.mediaAt {
+		p.shared.Note(now, problem.Audio, problem.Shed, "the relay could not take in all that was sent to it, so some speech may be lost")
 	}
 	if s.cutback >= allVideo {
 		p.shared.Note(now, problem.Video, problem.OverAllowance, overAllowance)

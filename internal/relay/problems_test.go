@@ -18,6 +18,7 @@ func TestWhatARelayDropsIsReportedUntilItEnds(t *testing.T) {
 		"2  unsupported":      func(g *guest) { send(g, 77, 55) },
 		"2 video unsupported": func(g *guest) { send(g, 77, rtc.SpeakerFormats.Media[rtc.Video]) },
 		"0 video shed":        func(g *guest) { g.cell.relays[primary].punctual = 0 },
+		"0 audio shed":        func(g *guest) { g.cell.relays[primary].core.shedder.overflows++ },
 	} {
 		c, guests := start(t, clean, clean)
 		expect := func(want string) {

@@ -134,7 +134,7 @@ func (q *queue) run(d time.Duration, cpu float64) (longest time.Duration, most i
 			}
 		}
 		if cpu > 0 {
-			q.observe(q.now, time.Duration(len(q.waiting))*maxLateness)
+			q.observe(q.now, time.Duration(len(q.waiting))*maxLateness, 0)
 		}
 		longest, most = max(longest, q.backlog), max(most, q.dropped())
 	}

@@ -37,6 +37,18 @@ type Datagram struct {
 	Waited time.Duration
 }
 
+// A Queue is the state of a socket's receive buffer.
+type Queue struct {
+	// Fill is the share of the buffer that is taken. Linux frees what has been read a quarter of the buffer at a time, or when
+	// the reader catches up. Until then that takes room too.
+	Fill float64
+	// Drops counts the datagrams that the kernel has dropped, for want of room or for [Socket.DropVideo]. It wraps around.
+	Drops uint32
+}
+
+// Full reports whether a datagram may find no room.
+func (q Queue) Full() bool { return q.Fill > 0.98 }
+
 // A Socket is a UDP socket that never blocks. It is kept out of the runtime's
 // poller: a loop comes to it on every tick, and waking a thread for each
 // datagram would cost more than reading it. It belongs to one goroutine.

@@ -148,6 +148,15 @@ func (s *Socket) TimeArrivals() {
 	_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 }
 
+// Queue returns the state of the receive buffer.
+func (s *Socket) Queue() Queue {
+	var info [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(info))
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return Queue{float64(info[unix.SK_MEMINFO_RMEM_ALLOC]) / float64(max(1, info[unix.SK_MEMINFO_RCVBUF])), info[unix.SK_MEMINFO_DROPS]}
+}
+
 // A Batch is the memory for one Read. Any number of sockets may take turns with it.
 type Batch struct {
 	// Taken is when the last Read had its datagrams.

@@ -91,3 +91,24 @@ func TestDatagramsThatAreTooLargeForTheirPathArriveInFragments(t *testing.T) {
 		}
 	}
 }
+
+func TestASocketTellsItsFillAndItsDrops(t *testing.T) {
+	s := opened(t)(Listen(netip.MustParseAddrPort("127.0.0.1:0")))
+	if err := unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 200<<10); err != nil {
+		t.Fatal(err)
+	}
+	const sent = 1000
+	for range sent {
+		s.Write([]Datagram{{Addr: s.Addr(), Data: make([]byte, MaxPayload)}})
+	}
+	if q := s.Queue(); !q.Full() || q.Drops == 0 {
+		t.Errorf("after an overflow, its queue is %+v", q)
+	}
+	read := 0
+	for batch, deadline := NewBatch(64), time.Now().Add(5*time.Second); read+int(s.Queue().Drops) < sent && time.Now().Before(deadline); {
+		read += len(s.Read(batch))
+	}
+	if q := s.Queue(); q.Fill > 0 || read+int(q.Drops) != sent {
+		t.Errorf("%d datagrams of %d have been read, and its queue is %+v", read, sent, q)
+	}
+}

@@ -37,6 +37,9 @@ func (*Socket) TimeArrivals() {}
 // DropVideo does nothing: only Linux can filter a UDP socket.
 func (*Socket) DropVideo(*PayloadTypes, int, uint32) error { return nil }
 
+// Queue returns an empty one: only Linux tells the state of a socket's buffer.
+func (*Socket) Queue() Queue { return Queue{} }
+
 // A Batch is the memory for one Read. Any number of sockets may take turns with it.
 type Batch struct {
 	// Taken is when the last Read had its datagrams.
