@@ -11,6 +11,7 @@ It replaces a lost one by any entry with the same size and checksum, and saves t
 
 A player also waited for ever at any lost segment, which gets a 503. The replay of a recording with lost parts now marks such a segment with `EXT-X-GAP`, for as long as it is lost.
 Our own player reads those marks once a load keeps failing, and goes on after the gap. It skips nothing on a 503 alone, since that is also what an outage looks like.
+At first it asked only once, and an independent test left it at a gap for good by an outage in which the edge could mark nothing. It now asks every 10 s, which `web/test/player.js` shows.
 
 | option | why not |
 |---|---|

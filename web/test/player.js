@@ -208,3 +208,20 @@ test("the picture returns to a recording that is buffered to its end, at the vie
   assert.match((await once(sources, "filled"))[0].detail, /avc1/);
   assert.equal(video.playbackRate, 2);
 });
+
+test("a recording goes on past a gap that the edge marks only once an outage is over", async (t) => {
+  const video = Object.assign(new Video(), { readyState: 0, HAVE_FUTURE_DATA: 3 });
+  const segments = "#EXTINF:1,\n0.m4s\n#EXTINF:1,\n1.m4s\n#EXT-X-ENDLIST\n";
+  const opening = "#EXTM3U\n#EXT-X-PART-INF:PART-TARGET=0.5\n#EXT-X-MEDIA-SEQUENCE:0\n";
+  const files = { ...FILES, "index.m3u8": opening + segments, "replay.m3u8": `#EXTM3U\n${segments}` };
+  const player = playerOf(t, video, files);
+  t.mock.method(URL, "createObjectURL", () => "blob:feed");
+  player.play();
+  player.viewers().catch(() => {}); // No edge gives that, as none would a lost segment.
+  await pass(t, 5);
+  assert.deepEqual([player.unreachable, video.currentTime], [true, 0]);
+  files["replay.m3u8"] = `#EXTM3U\n#EXT-X-GAP\n${segments}`;
+  await pass(t, 15);
+  assert.equal(Math.floor(video.currentTime), 1);
+  player.stop();
+});
