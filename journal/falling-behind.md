@@ -105,6 +105,9 @@ and lost a share of that core for 8 s. Admission took a different number of spea
 | the same | 95% | 461 | 33,502 | 390 s |
 | **the same, reading only up to the step's start, as it is now** | 90% | 600 | **0** | **0** |
 
+One more run of the final code had 600 speakers, and was invalid by the lab's own lag of 25 ms. With 75% stolen for 8 s, 100.0% of the audio came within 1 s and was in the feed.
+With 97% stolen for 6 s, the socket overflowed 0.4 s in. The relay counted that and reported the problem, and the lab's `kept` broke 153 times, on links with no stall.
+
 **Dropping all video is not enough.** With none left, 12,000 to 13,000 datagrams a second still came. The loop read about 900 in 40 to 60 ms, and then sent for 60 to 100 ms.
 The backlog grew to 2.4 s, and the socket overflowed 3 s into the fault. Reading alone took in about 18,000 a second, which is 5.5 µs of CPU for each, other goroutines included.
 

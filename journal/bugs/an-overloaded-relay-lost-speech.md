@@ -9,6 +9,7 @@ No counter rose, and the speakers were told that the relay "gives up video to ke
 
 **Fix.** A loop that loses ground while its socket is a third full, or whose socket overflows, sheds all video at once. While the socket is that full, it reads before it sends. It exports the kernel's drops, an alert pages for an overflow,
 and the rooms that were sending get the problem `shed` for their audio. [The options and the figures](../falling-behind.md#when-the-socket-runs-out-of-room) are with the rest of shedding.
+The lab's `kept` now demands all audio that a link has delivered to a live relay, starved or not (`TestKeptCoversSpeechThatNobodyHeard`).
 
 **What is left.** A loop that cannot even read and log its audio still overflows. With about 470 speakers that begins between 90 and 95% stolen. Such a loop takes few steps, so its speakers may be told only when it recovers.
 An overflow also outlasts a pause by about 60 ms.

@@ -12,6 +12,10 @@ import (
 
 var keptDelivered = clause{"kept", "every frame on air that a stalling link delivered to a live relay is in the feed or a track"}
 
+// Speech that a relay's socket drops reaches no listener either.
+
+var keptUnheard = clause{"kept", "all audio on air that a link delivered to a live relay is in the feed, a track or the quarantine"}
+
 // goingOnAir is how long after the answer to a join or an unmute a relay may doubt that a frame is later, beside three round trips.
 const goingOnAir = 700 * time.Millisecond
 
@@ -56,13 +60,20 @@ func (s *study) delivered(index int, due deliveryRule) map[string]*debt {
 	return s.deliveredDebts(index, keptDelivered, due.covers)
 }
 
+// unheard is delivered for a link that does not stall. It leaves out video, which an overloaded relay may shed.
+func (s *study) unheard(index int, due deliveryRule) map[string]*debt {
+	return s.deliveredDebts(index, keptUnheard, func(kind rtc.Kind, captured, arrived record.Time) bool {
+		return kind == rtc.Audio && due.covers(kind, captured, arrived)
+	})
+}
+
 // deliveredDebts returns, for each relay, the frames that it was handed, that a clause demands, and that are neither in the feed
 // nor owed already because a listener received them.
 func (s *study) deliveredDebts(index int, c clause, demands func(kind rtc.Kind, captured, arrived record.Time) bool) map[string]*debt {
 	who, tally := s.record.Speakers[index], &s.room.Speakers[index]
 	debts := map[string]*debt{}
 	for relay, frames := range who.Deliveries {
-		d, checked := &debt{Unseen: tally.Owed.Unseen, Stalls: stallsOf(who, s.judged.To), AtEdges: c == keptEdges}, 0
+		d, checked := &debt{Unseen: tally.Owed.Unseen, Stalls: stallsOf(who, s.judged.To), MayBeQuarantined: c != keptDelivered}, 0
 		for kind := range rtc.Kind(rtc.Kinds) {
 			for number, at := range frames[kind].All() {
 				if !demands(kind, who.Captured[kind].At(number), at) {
@@ -92,15 +103,16 @@ func stallsOf(who *record.Speaker, until record.Time) []record.Span {
 
 // missedBy reports whether a fault of a relay excuses a frame, given the span from its capture to its arrival there, and when its
 // connection was offered. Only the process that ran at the offer has the keys.
-// It also excuses what [judgment.diedWithItsRelay] does.
-func (j *judgment) missedBy(r *roomTally, relay string, way record.Span, offered record.Time, stalls []record.Span) bool {
+// It also excuses what [judgment.diedWithItsRelay] does. leftBy says until when a speaker may go on sending to a relay that has failed.
+// A relay that is only short of CPU may give up video, but no audio.
+func (j *judgment) missedBy(r *roomTally, relay string, kind rtc.Kind, way record.Span, offered record.Time, leftBy deadline) bool {
 	arrival := record.Span{From: way.To - j.run.ClockError, To: way.To + j.run.ClockError}
 	return slices.ContainsFunc(j.faults, func(f fault) bool {
-		if !slices.Contains(f.Nodes, relay) || !f.excuses() {
+		if !slices.Contains(f.Nodes, relay) || !f.excuses() || kind == rtc.Audio && f.Do.TakesCPU() {
 			return false
 		}
 		// While no other relay can be had, a speaker has nowhere else to send.
-		unavoidable := way.From <= leftBy(f, stalls)+j.run.ClockError || j.outages.Has(way.From)
+		unavoidable := way.From-j.run.ClockError <= leftBy(f) || j.outages.Has(way.From)
 		if f.Do.Kills() {
 			return unavoidable && f.lasts().Touches(record.Span{From: offered, To: way.To}) || j.tookAlong(r, f, relay, arrival)
 		}
@@ -108,11 +120,16 @@ func (j *judgment) missedBy(r *roomTally, relay string, way record.Span, offered
 	})
 }
 
+// A deadline returns by when something must have followed a fault.
+type deadline func(fault) record.Time
+
+func neverDue(fault) record.Time { return record.Never }
+
 // leftBy returns when a speaker must have left a relay that failed. If their link stalls first, they cannot until it is back.
-func leftBy(f fault, stalls []record.Span) record.Time {
+func (d *debt) leftBy(f fault) record.Time {
 	move := record.Span{From: f.onset(), To: f.frames().To}
 	due := move.To
-	for _, stall := range stalls {
+	for _, stall := range d.Stalls {
 		if stall.Touches(move) {
 			due = max(due, stall.To)
 		}

@@ -47,7 +47,7 @@ func (s *study) surelyOnAir(index int) (times [rtc.Kinds]record.Spans) {
 func (s *study) edges(index int, receipts receipts, delivered deliveryRule) {
 	who, tally := s.record.Speakers[index], &s.room.Speakers[index]
 	onAir, inner := s.surelyOnAir(index), s.keptTimes(index)
-	tally.EdgesHeard.AtEdges = true
+	tally.EdgesHeard.MayBeQuarantined = true
 	for kind := range rtc.Kind(rtc.Kinds) {
 		edges := onAir[kind].Without(inner...)
 		if kind == rtc.Video {

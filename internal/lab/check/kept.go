@@ -31,8 +31,9 @@ type debt struct {
 	Stalls   []record.Span // of that link, in order, each with the time that its speaker has to be back
 	// Unseen is the video frames that nobody received whole, and that the feed lacks. For all we know, no relay had them.
 	Unseen record.Numbers
-	// AtEdges says that the frames are from the edges of on-air intervals. The quarantine may then have them, and they need not decode.
-	AtEdges bool
+	// MayBeQuarantined says that the quarantine may have the frames, and that they need not decode. That is so at the edges of
+	// on-air intervals, and for speech that nobody heard.
+	MayBeQuarantined bool
 }
 
 // owe adds a frame that had reached a relay by a time.
@@ -47,7 +48,7 @@ func (d *debt) owe(who *record.Speaker, kind rtc.Kind, number uint32, relayed re
 // debts returns all of a speaker's.
 func (s *speakerTally) debts() []*debt {
 	all := slices.AppendSeq([]*debt{&s.Owed, &s.EdgesHeard}, maps.Values(s.Delivered))
-	return slices.AppendSeq(all, maps.Values(s.EdgesDelivered))
+	return slices.AppendSeq(slices.AppendSeq(all, maps.Values(s.Unheard)), maps.Values(s.EdgesDelivered))
 }
 
 // kept finds what each speaker's saved track must hold.
@@ -74,6 +75,8 @@ func (s *study) kept() {
 		deliveries := s.deliveriesDue(i)
 		if who.Link.Stall.For > 0 {
 			tally.Delivered = s.delivered(i, deliveries)
+		} else if !s.record.NoQuarantine {
+			tally.Unheard = s.unheard(i, deliveries)
 		}
 		if !s.record.NoQuarantine {
 			s.edges(i, receipts, deliveries)
@@ -131,7 +134,7 @@ func (d *debt) unpaid(kind rtc.Kind, saved *record.SavedTrack) iter.Seq2[uint32,
 	return func(yield func(uint32, record.Time) bool) {
 		for number, at := range d.Captured[kind].All() {
 			paid := saved.Mixed[kind].Has(number) || saved.Playable[kind].Has(number) || d.followsUnseen(kind, number, saved)
-			if d.AtEdges {
+			if d.MayBeQuarantined {
 				paid = paid || saved.Intact[kind].Has(number) || saved.QuarantinedIntact[kind].Has(number)
 			}
 			if !paid && !yield(number, at) {
@@ -209,7 +212,13 @@ func (j *judgment) judgeDebts(r *roomTally, who *speakerTally, kind rtc.Kind, sa
 	for _, relay := range slices.Sorted(maps.Keys(who.Delivered)) {
 		d := who.Delivered[relay]
 		judge(keptDelivered, d, func(number uint32, way record.Span) bool {
-			return j.missedBy(r, relay, way, d.Offered[kind].At(number), d.Stalls)
+			return j.missedBy(r, relay, kind, way, d.Offered[kind].At(number), d.leftBy)
+		})
+	}
+	for _, relay := range slices.Sorted(maps.Keys(who.Unheard)) {
+		d := who.Unheard[relay]
+		judge(keptUnheard, d, func(number uint32, way record.Span) bool {
+			return j.missedBy(r, relay, kind, way, d.Offered[kind].At(number), neverDue) || j.outlastsTheEnd(r, who, relay, way.To)
 		})
 	}
 	// A frame that a listener received has had its verdict.
@@ -217,7 +226,7 @@ func (j *judgment) judgeDebts(r *roomTally, who *speakerTally, kind rtc.Kind, sa
 	for _, relay := range slices.Sorted(maps.Keys(who.EdgesDelivered)) {
 		d := who.EdgesDelivered[relay]
 		judge(keptEdges, d, func(number uint32, way record.Span) bool {
-			return j.missedBy(r, relay, way, d.Offered[kind].At(number), d.Stalls) || j.outlastsTheEnd(r, who, relay, way.To)
+			return j.missedBy(r, relay, kind, way, d.Offered[kind].At(number), d.leftBy) || j.outlastsTheEnd(r, who, relay, way.To)
 		})
 	}
 }
@@ -226,9 +235,9 @@ func (j *judgment) judgeDebts(r *roomTally, who *speakerTally, kind rtc.Kind, sa
 func (d *debt) fate(kind rtc.Kind, number uint32, saved *record.SavedTrack) string {
 	inTrack, inQuarantine := saved.Held[kind].Has(number), saved.Quarantined[kind].Has(number)
 	switch {
-	case d.AtEdges && (inTrack || inQuarantine):
+	case d.MayBeQuarantined && (inTrack || inQuarantine):
 		return "are saved only in part"
-	case d.AtEdges:
+	case d.MayBeQuarantined:
 		return "are saved nowhere"
 	case inTrack:
 		return "are not in the feed, and do not decode in the track"

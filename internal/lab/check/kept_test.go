@@ -172,6 +172,29 @@ func TestKept(t *testing.T) {
 	})
 }
 
+func TestKeptCoversSpeechThatNobodyHeard(t *testing.T) {
+	quiet := func(s *sample) *record.Room { return s.quiet }
+	lose := func(kind rtc.Kind) func(*sample) {
+		return func(s *sample) { s.lose(s.quiet, s.good[0], kind, during(19, 19.5)) }
+	}
+	at := func(at float64, do scenario.Action) func(*sample) {
+		return func(s *sample) { s.fault(at, do, "relay").Share = 0.9 }
+	}
+	stalling := func(s *sample) { s.good[0].Link.Stall = scenario.Outage{Every: sec(1000), For: sec(1)} }
+	overflowed := all(lose(rtc.Audio), nobodyGot(quiet, sec(0.04)))
+	expectIn(t, "kept", []planting{
+		{"delivered", overflowed, keptUnheard},
+		{"lost on the link", all(lose(rtc.Audio), nobodyGot(quiet, record.Never)), nothing},
+		{"in the quarantine", all(overflowed, quarantined), nothing},
+		{"video", all(lose(rtc.Video), nobodyGot(quiet, sec(0.04))), nothing},
+		{"to a starved relay", all(overflowed, at(18, scenario.Starve)), keptUnheard},
+		{"to a starved relay, by a stalling link", all(overflowed, stalling, at(18, scenario.Starve)), keptDelivered},
+		{"to a dead one", all(overflowed, at(15.6, scenario.Kill)), nothing},
+		{"to a paused one", all(overflowed, at(15.6, scenario.Pause)), nothing},
+		{"just after its pause", all(overflowed, at(14.9, scenario.Pause)), keptUnheard},
+	})
+}
+
 func TestALostFrameIsNamed(t *testing.T) {
 	s := loadSample(t)
 	lost(19, 20)(s)

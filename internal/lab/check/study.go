@@ -53,6 +53,7 @@ type speakerTally struct {
 	Sent      [rtc.Kinds]frames
 	Owed      debt
 	Delivered map[string]*debt // by relay; see study.delivered
+	Unheard   map[string]*debt // by relay; see study.unheard
 	// These are the frames at the edges of the on-air intervals: see edges.go.
 	EdgesHeard     debt
 	EdgesDelivered map[string]*debt // by relay
