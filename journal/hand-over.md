@@ -42,6 +42,8 @@ So the new fields need not wait for format 10: losing them gives no worse an ans
 
 SECURITY.md lists it. The main gap cannot be closed with bearer invitations: a host who takes the guest's seat, in everyone's sight, is that guest.
 
+A program on the packages of 0.8.0 whose plain guest has claimed a token gets a later role only under the same client, and loses it when the room is retired.
+
 ## Cost
 
 A hand-over asks both relays about each seat that has had several clients, or a nameless one with a host's token. The record grows by about 25 bytes for each seated guest. A claim of a role, or the operator's first token for a host's guest, writes the seats once.

@@ -29,10 +29,22 @@ A member now shrinks its database at the same free space at which the disks coun
 
 On disks of 256 MB, 100 rooms each sent messages of 1,000 bytes, the largest metadata, invitations, spotlights, bans, a guest's switches and asks, all at their full allowances, to all three nodes. Another room invited, seated and kicked a guest every 5 s, and a new room was opened every 20 s.
 
-In 100 s the fullest disk reached 216 MB with its reserves, no feed went over 1.1 s without a segment, and the slowest kick took 0.46 s.
+| in ten minutes | |
+|---|---|
+| the fullest disk, with its reserves | 216 MB, from 155 |
+| the database's file, and the most of it in use | 34 and 23 MB |
+| the longest that the other room's feed had no new segment | 1.1 s, with segments of 1 s |
+| the slowest of 62 kicks | 0.31 s |
+| openings refused | 0 of 30 |
+| the 100 rooms' requests that succeeded | 20,524 of 948,286 |
+| the other room's invitations that were refused | 55 of 117 |
+
+The last row is the price of so small a disk. With up to 130 rooms, a share is about 64 KB, or 200 changes, and by calculation the other room had used that after five minutes. A share twice as large would, also by calculation, let the file grow to 50 MB, which closes admission.
+A first run of this length measured nothing after five minutes, since the rooms had no speakers and timed out.
 
 ## What is left
 
+- On the smallest disks, rooms that flood can make the disks tight, and a busy honest room then reaches its share too.
 - The share of kept bytes counts details that have since been deleted, so a room that has rewritten much metadata reaches it early.
 - Openings, placements and images are not charged. Admission, the relays' limit on offers and a count for each room bound them.
 - An etcd of the operator's reports no disk, and has no budget.
