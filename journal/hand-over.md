@@ -24,6 +24,7 @@ Control worked out who that was at each claim, from the seat's list of clients, 
 
 - **The secret outlasts the seat.** A successor who reloads, leaves or times out can still claim. The studio keeps its last names in the browser's storage, and tries each. One name for all of a browser's tabs would have made them one client to the relays.
 - **With no secret, the role is refused.** No service can tell two holders of one token apart before either has used it. That includes a guest who has streamed by RTMP, since the host has seen the stream key too. An encoder counts as no secret, because it cannot claim and the room would have no host.
+- **A silent relay makes the change `unavailable`** if a secret is missing that it might know. A first version took silence for no secret, and an independent test had a connected moderator demoted by a pause of the relays.
 - **The operator's token is recorded when it is made,** and no longer guessed from its use. An edge marks the token with which it seats an encoder, so that this does not count.
 - **A moderator with no secret, whom a host invited, is demoted** in the hand-over's transaction.
 - **A host's promotion of their own invitee needs no secret.** Guests are numbered in order, so the number of guests at the last hand-over tells whom a former host may have a token of.

@@ -25,6 +25,8 @@ It holds two things: every version that was written in the last 10 s, and what t
 The budget is each control node's own, so it needs no writes. With more than three nodes, each gets less.
 A member now shrinks its database at the same free space at which the disks count as tight, and not only at half of that. Otherwise they would stay tight after a burst.
 
+An independent test found that timed messages could use up a room's share of kept bytes, and so get its invitations refused. Messages and the audience now stop at half of it.
+
 ## Figures
 
 On disks of 256 MB, 100 rooms each sent messages of 1,000 bytes, the largest metadata, invitations, spotlights, bans, a guest's switches and asks, all at their full allowances, to all three nodes. Another room invited, seated and kicked a guest every 5 s, and a new room was opened every 20 s.

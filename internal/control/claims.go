@@ -110,6 +110,14 @@ func (u *update) inDoubt(c *room.Change) []room.Speaker {
 	})
 }
 
+// missesSecret reports whether the relays' word gives no secret for a speaker who would lose a role or a token without one.
+func (u *update) missesSecret(c *room.Change, r *Request) bool {
+	return slices.ContainsFunc(u.inDoubt(c), func(who room.Speaker) bool {
+		atStake := who == c.Speaker || u.Seats.Moderates(who) || !u.Seats.Unclaimed(who)
+		return atStake && u.findSecret(u.Seats.Find(who), r.connected[who]) == 0
+	})
+}
+
 // secretOf returns the secret that claims a speaker's token, or 0.
 func (u *update) secretOf(who room.Speaker) uint64 {
 	secret, seat := u.Seats.Identities.Secrets[who], u.Seats.Find(who)

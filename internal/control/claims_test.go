@@ -302,3 +302,23 @@ func TestAPlainGuestsClaimedTokenGivesTheRoleThatTheirClientGetsLater(t *testing
 		}
 	}
 }
+
+// relayIsSilent, as the last client, has the test's relay give no answer.
+const relayIsSilent = "the relay does not answer"
+
+func TestAHandOverWaitsForARelayThatMayKnowAModeratorsSecret(t *testing.T) {
+	t.Parallel()
+	p := newFront(t, Config{}).panel()
+	bearer := hostsTokens["a moderator's invitation"](p)
+	must(p.device("before the reload", bearer).change(room.Join))
+	p.lastClient.Store(relayIsSilent)
+	refused(t, api.Seated)(p.device("after it", bearer).change(room.Join))
+	for _, relaySays := range []string{relayIsSilent, "after it"} {
+		p.lastClient.Store(relaySays)
+		res, body := p.raw("POST "+p.path("/changes"), p.tokens[ada], "one key", `{"op":"hand_over","speaker":3}`)
+		if (res.StatusCode == http.StatusOK) == (relaySays == relayIsSilent) {
+			t.Fatalf("when the relay says %q, the hand-over gets %s", relaySays, body)
+		}
+	}
+	must(p.operator.As(must(p.device("after it", bearer).claim()).Token).Bans(t.Context(), p.id))
+}

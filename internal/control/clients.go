@@ -82,6 +82,9 @@ func (u *update) learnConnections(c *room.Change, r *Request) *api.Error {
 		}
 		return errAskRelays
 	}
+	if r.relaySilent && u.missesSecret(c, r) {
+		return refuse(api.Unavailable, "a relay of room %s has not said who is connected; ask again with the same key", u.ID)
+	}
 	if settles {
 		clients := u.clientsIn(seat)
 		for _, id := range r.connected[c.Speaker] {
@@ -128,16 +131,16 @@ func (s *server) submitWithConnections(ctx context.Context, r *Request) *api.Err
 		return refusal
 	}
 	speakers := slices.Collect(maps.Keys(r.connected))
-	answers := make([][]uint64, len(speakers))
+	answers, complete := make([][]uint64, len(speakers)), make([]bool, len(speakers))
 	var asking sync.WaitGroup
 	for i, who := range speakers {
-		asking.Go(func() { answers[i], _ = s.connectedClients(ctx, &r.State.Placement, r.Room, who) })
+		asking.Go(func() { answers[i], complete[i] = s.connectedClients(ctx, &r.State.Placement, r.Room, who) })
 	}
 	asking.Wait()
 	for i, who := range speakers {
 		r.connected[who] = answers[i]
 	}
-	r.askedRelays, r.Answered = true, false
+	r.askedRelays, r.relaySilent, r.Answered = true, slices.Contains(complete, false), false
 	return s.queue.submit(ctx, r)
 }
 

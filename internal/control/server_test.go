@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -67,6 +68,9 @@ func newFront(t testing.TB, config Config) *front {
 	}))
 	routes.Handle(trunk.LastClientPath, trunk.OccupantHandler(func(context.Context, room.ID, room.Speaker) (string, error) {
 		name, _ := f.lastClient.Load().(string)
+		if name == relayIsSilent {
+			return "", errors.New(name)
+		}
 		return name, nil
 	}))
 	routes.Handle(trunk.OfferPath, trunk.OfferHandler(func(_ context.Context, o trunk.Offer) (string, error) {

@@ -23,7 +23,8 @@ const (
 	// A change waits up to longestGathering for the budget, so that one write carries all that its room is asked meanwhile.
 	// That ends before a client would ask another node as well.
 	longestGathering = api.HedgeAfter * 3 / 4
-	// While the disks are tight, the rooms share a keptPerDisk-th of one for what they keep, and twice that for seatOps.
+	// While the disks are tight, the rooms share a keptPerDisk-th of one for what they keep, twice that for seatOps,
+	// and half of it for messages and the audience.
 	keptPerDisk = 32
 )
 
@@ -101,6 +102,8 @@ func (u *update) checkSpace(r *Request, class string, withdraws bool, next *room
 	share := u.space.keptShare
 	if slices.Contains(seatOps, r.Change.Op) {
 		share *= 2
+	} else if side := budgets[class].side; side == ledger.Messages || side == ledger.Viewers {
+		share = (share + 1) / 2 // They must never use up what runs the show.
 	}
 	if !withdraws && share > 0 && u.Tally.Bytes() > share {
 		return refuse(api.RateLimited, "the control nodes' disks are filling, and room %s has used its share of them; "+

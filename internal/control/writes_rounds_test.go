@@ -117,3 +117,19 @@ func TestWhileTheDisksAreTightOnlyARoomThatKeepsMoreThanItsShareIsRefused(t *tes
 		t.Errorf("once there is space again, the same key gets %v", again.Refusal)
 	}
 }
+
+func TestTimedMessagesLeaveARoomSomeOfItsShareOfTightDisks(t *testing.T) {
+	s := newSender(t, Config{}, "the host")
+	s.Open(29, Pairs)
+	setLedgerDisk(s.World, smallestDisk/8)
+	for sent := 0; ; sent++ {
+		r := s.request(room.SendMessage)
+		s.Pass(200 * time.Millisecond)
+		if s.Ask(r); CodeOf(r) == api.RateLimited {
+			break
+		} else if sent > 2000 {
+			t.Fatalf("no message is refused, and the last gets %v", r.Refusal)
+		}
+	}
+	s.expect("", s.request(room.Invite))
+}
