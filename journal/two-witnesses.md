@@ -53,7 +53,9 @@ A packet counts as a repair if it was overtaken, rebuilt from RED or FEC, or NAC
 - A return's first packet goes to the quarantine if the timestamps stood still, the relay had guessed at it, an unmute came in between, and no round trip has ruled the guess out. So do packets that are lost just after such a return.
 - After a silence or a stall that spans an unmute, speech waits for the answer to the check that the unmute sends. That is one round trip, which most senders waited for already.
 - Muted speech whose sender disputes its date goes to the quarantine, for as far as the claim reaches.
-- A waiting packet takes 48 bytes more.
+- Speech that is resent at a speaker's first visit to a relay has no packet before it. If the speaker was ever off air, it goes to the quarantine, where it used to reach the track. An independent test found that, 0.9 s in each of 8 rooms.
+  To trust it once the other relay has forwarded the speaker would let out an earlier visit that was lost whole under the mute. A mend needs the other relay to say that the speaker was with it throughout the mute.
+- A waiting packet takes 48 bytes more. One case of `BenchmarkLoop` (stock, 5% loss, load 0.6) took 6.2, 5.8 and 4.3 µs a packet before the first form of this change, and 6.5, 5.8 and 4.5 µs with it, side by side on a busy machine.
 
 ## What is left
 
@@ -64,14 +66,15 @@ These are the same on the wire as honest speech. [The limits](../docs/limits.md#
 
 ## The random shows
 
-`go test ./internal/relay -run NoSendersClock -shows 6400` plays 800 shows of each of six kinds of sender. They leave the two cases above out where they can foresee them. Before this change, 36 of 120 such shows failed. Six of the 4,800 still do.
+`go test ./internal/relay -run NoSendersClock -shows 6400` plays 800 shows of each of six kinds of sender. They leave out most jumps and false reports that would meet the two cases above. Before this change, 36 of 120 such shows failed. Five of the 4,800 still do.
 
 |show|what fails|why|
 |-|-|-|
 |`reports_ahead_browser200366`|Two frames from the first 40 ms of a mute reach the mixer, though not the track.|Its timestamps had stood still, and its reports were 0.5 s ahead.|
-|`paused_microphone_stock200317`|3 frames are lost.|Its timestamps stood still within a stall, and it moved before that ended.|
+|`paused_microphone_browser200256`|0.46 s of muted speech are in the track.|Its timestamps stood still in a visit that began within a stall.|
 |`jump_ahead_stock200667`|2 pictures are lost.|It jumped within a stall, and moved before that ended.|
-|`loss_around_a_move_browser200581`|0.6 s are lost.|A queue in the sender passed for a pause, and it visited the standby within a stall.|
-|`loss_around_a_move_stock200432`, `reports_ahead_encoder200503`|1 s and 2 pictures are lost.|A queue in the sender drained within a stall, and later evidence raised the lower bound past a mute.|
+|`loss_around_a_move_client200365`|5 muted pictures are in the track, and 3 are lost.|The relay missed a queue of 0.6 s in the sender. Its FEC overtook that queue, which may be why.|
+|`reports_ahead_encoder200503`|2 pictures are lost.|A queue in the sender drained within a stall, and later evidence raised the lower bound past a mute.|
 
-In the last two the forward date was right. To ask it too before a backlog is dropped would put them in the quarantine. That has not been tried: it must not apply while the lag is unknown, or it would store whole mutes.
+A form of the shows with no FEC beside a queue, and no pause on such a visit, also had six failures. Two of them lost 0.6 s and 1 s of speech, each with a queue in the sender, a stall and a move. That form was the easier, and was taken back.
+In two of those losses the forward date was right. To ask it too before a backlog is dropped would put them in the quarantine. That has not been tried: it must not apply while the lag is unknown, or it would store whole mutes.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -201,4 +202,30 @@ func TestSpeechThatIsLostAroundAMoveLiesInItsPlace(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Nothing has come to the standby before, so the packets might be from a visit under the mute that was lost whole.
+func TestSpeechThatIsResentAtAFirstVisitAfterAMuteIsInItsTrack(t *testing.T) {
+	t.Parallel()
+	const dark = 500 * ms
+	bug := knownbug.Expect(t, "Speech that is lost as a first visit to a relay begins is only in the quarantine after any mute")
+	s := calmShow(t, 1)
+	s.revoke(room.Mute)
+	s.play(2 * time.Second)
+	s.unmute()
+	s.play(5 * time.Second)
+	moved := s.now
+	s.guest.up.loss = 1
+	s.move()
+	s.play(dark)
+	s.guest.up.loss = 0
+	s.play(5 * time.Second)
+	s.end()
+	var withheld time.Duration
+	for id, at := range s.guest.captured {
+		if !id.video && at > moved && s.inQuarantine[id] != 0 && s.inTrack[id] == 0 {
+			withheld += 20 * ms
+		}
+	}
+	bug.Measure("seconds of speech that are only in the quarantine", withheld.Seconds(), 0, dark.Seconds())
 }

@@ -16,7 +16,7 @@ The same evidence now shows a pause when the return's first packets are lost. Th
 |A packet is of the tail if it would precede the other relay's first packet. This was an earlier prototype.|76 packets on real programs: lost heads, 3 to 5 s early|
 |Always the end with more room.|One packet of each gap in virtual time. The margin for the gap's last packet is one packet, and RED delivers it before the return is known.|
 |Trust the other relay's dates.|Up to 15 packets in virtual time. Just after its own return, that relay dates packets as if the timestamps had run on. Their arrival now stands in.|
-|The rule above|None, in virtual time and on real programs|
+|The rule above|None in virtual time, and none in one run on real programs. A second run, on busy cores, had 14 in tracks and one in the feed, which we did not trace.|
 
 **Cost.** Nothing shows the absence of a speaker who is muted throughout it, so such a gap is still dated as part of the return. This decides only a packet's place. Whether it is on air goes by [the packet before it](../two-witnesses.md).
 
