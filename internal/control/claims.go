@@ -186,8 +186,10 @@ func (s *server) claim(ctx context.Context, in *inRoomBody[api.ClaimRequest]) (*
 		return respond(api.Claim{}, refusal)
 	}
 	claim := &Request{Room: in.Room, Change: room.Change{Op: claimToken, Speaker: c.Speaker, By: c.Speaker}, Session: hashOf(in.Body.Client)}
-	_, refusal = s.submit(ctx, claim)
-	return respond(api.Claim{Token: s.signAt(claimed(&claim.State.Seats, c.Holder, claim.Session), s.clock.Now())}, refusal)
+	if _, refusal = s.submit(ctx, claim); refusal != nil { // The batcher may still be deciding a request whose client has gone.
+		return nil, reply(refusal)
+	}
+	return respond(api.Claim{Token: s.signAt(claimed(&claim.State.Seats, c.Holder, claim.Session), s.clock.Now())}, nil)
 }
 
 // needsClaim reports whether a token falls short of what its speaker may do, or would at the next hand-over.
