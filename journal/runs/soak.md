@@ -15,12 +15,13 @@ The aim was 30 runs of each test at risk. Four cores did not allow that, and **t
 
 ## End-to-end tests
 
-Of 179 runs of 61 tests, 6 failed. 34 tests ran once and passed, and are listed at the end.
+Of 256 runs of 97 tests, 6 failed. 47 tests ran once and passed, and are listed at the end.
 
 | test | cores | runs | failed | cause |
 |---|---|---|---|---|
 | `TestACellOutlivesAZoneAndThenItsLedger` | shared | 9 | 4 | All came in the first 6 runs: [a wait of 3 s also covered a ledger's start](../bugs/a-tests-short-wait-covered-a-ledgers-start.md). The test is mended. |
 | `TestASpeakerUnderNodeTalksWithChromium` | own | 14 | 2 | Both came in the first 6 runs, on full cores: [the client hung up a working connection](../bugs/a-working-connection-was-given-up-as-unreachable.md). It is fixed. |
+| `TestFirefoxOpensItsNextVideoWithNoEarlierPicture` | shared | 8 | 0 |  |
 | `TestAGuestWhoHasStreamedByRTMPGetsTheRoleFromTheirSeat` | shared | 7 | 0 |  |
 | `TestAWholeTrackObeysAMuteAndAKickAndLastsAsLongAsItsRecording` | shared | 7 | 0 |  |
 | `TestNoQuarantinedFrameIsForwardedMixedOrInATrack` | shared | 7 | 0 |  |
@@ -40,18 +41,41 @@ Of 179 runs of 61 tests, 6 failed. 34 tests ran once and passed, and are listed 
 | `TestARecoveryLeavesTheBucketOfAnotherCellAlone` | shared | 4 | 0 |  |
 | `TestARecoveryLeavesTheStoresOfAnotherCellAloneWhileItsLedgerIsDown` | shared | 4 | 0 |  |
 | `TestASlotsFirstGOPSurvivesReordering` | own | 4 | 0 |  |
+| `TestChromiumIsBackSoonAfterAChangeOfNetwork` | own | 4 | 0 |  |
+| `TestChromiumIsBackSoonAfterALongTimeWithoutANetwork` | own | 4 | 0 |  |
 | `TestHalfOfAFullRelaysRoomsTurnHostile` | own | 4 | 0 |  |
+| `TestNothingThatASlowEncoderFilmedUnderAMuteIsSaved` | own | 4 | 0 |  |
 | `TestPlayersSurfaceTheFeedsEventsLiveAndInReplay` | own | 4 | 0 |  |
 | `TestSpeechThatANarrowedUplinkDelaysIsInTheFeedOrTheSpeakersTrack` | own | 4 | 0 |  |
+| `TestTimedMessagesDoNotFillTheSmallestControlDisks` | own | 4 | 0 |  |
 | `TestARecoveryWithoutTwoStoresNeedsForce` | own | 3 | 0 |  |
-| `TestChromiumIsBackSoonAfterALongTimeWithoutANetwork` | own | 2 | 0 |  |
-| `TestSmallZombiesScenarioKeepsEveryPromise` | own | 2 | 0 |  |
+| `TestSmallFailoverScenarioKeepsEveryPromise` | own | 3 | 0 |  |
+| `TestSmallStallsScenarioKeepsEveryPromise` | own | 3 | 0 |  |
+| `TestSmallStockScenarioKeepsEveryPromise` | own | 3 | 0 |  |
+| `TestSmallZombiesScenarioKeepsEveryPromise` | own | 3 | 0 |  |
+| `TestAControlNodeThatHearsNobodyErasesNothing` | shared | 2 | 0 |  |
+| `TestAFrozenRelayThatHasLostARoomWaitsForAStalledLink` | shared | 2 | 0 |  |
+| `TestAKickBindsTheFeedWhileControlDoesNotHearTheRelay` | shared | 2 | 0 |  |
+| `TestAKickOrAnEndThatOvertakesABacklogKeepsWhatWasSaid` | shared | 2 | 0 |  |
+| `TestAPauseOfTheOnlyRelayLeavesNoGap` | shared | 2 | 0 |  |
+| `TestARelayThatMissedAKickHandsInOnlyWhatCameBefore` | shared | 2 | 0 |  |
+| `TestARelayThatReturnsAfterTheEndIsStillHeard` | shared | 2 | 0 |  |
+| `TestAnEncoderIsRecordedThroughALongPauseOfItsRelay` | shared | 2 | 0 |  |
+| `TestAnEncoderIsRecordedThroughAPauseOfItsRelay` | shared | 2 | 0 |  |
+| `TestAnEncoderIsRecordedThroughAShortPauseOfItsRelay` | shared | 2 | 0 |  |
+| `TestAnEncoderOutlivesAPauseOfItsRelay` | shared | 2 | 0 |  |
+| `TestTheListOfNodesShowsRoomsWithoutAStandby` | shared | 2 | 0 |  |
+| `TestWhatALinkHoldsAtTheRoomsEndIsSaved` | shared | 2 | 0 |  |
+| `TestWhatIsMixedFromARestartedRelaysLogIsNotInTheTracksToo` | shared | 2 | 0 |  |
+| `TestWhatIsSentToARelayAsItStopsIsKept` | shared | 2 | 0 |  |
+| `TestWhatOnlyAStandbyThatLosesItsPostHasIsKept` | shared | 2 | 0 |  |
 
 ## Package tests
 
 Of the package tests that came after 8443550d, 264 ran about 3,700 times under the race detector, at idle priority on those cores. Each ran for 4 s or 30 times. None failed.
-The 90 tests of the later fixes ran 1084 times in the same way, and none failed.
-The first figures leave out `internal/relay`, `internal/node` and the simulation. One test of the ledger's members was run so by mistake, though it needs cores of its own. Its members did not start within a minute.
+The 115 tests of the later fixes ran 1378 times in the same way, for 4 to 6 s each, so the dearest ran only once or twice. One failed 1 run of 10, on [a data race in control](../bugs/a-claim-read-a-request-that-was-still-being-decided.md), which is fixed.
+With that fix, the 22 new tests of `internal/control` passed 421 more runs.
+The 264 leave out `internal/relay`, `internal/node` and the simulation. One test of the ledger's members was run so by mistake, though it needs cores of its own. Its members did not start within a minute.
 
 ## Runs that proved nothing
 
@@ -73,15 +97,19 @@ It was [23% before](../chance-in-virtual-time.md#margins) the relay [stopped res
 
 ## Tests that ran once
 
-- `TestABanGuardsTheRecordingOfARoomThatARecoveryEnded`, `TestAColdStartDoesWithoutAMemberWhoseDiskHangsAsItWaits`, `TestAControlNodeThatHearsNobodyErasesNothing`
-- `TestADisplacedNodeReturnsOnceItsNamesakeIsStopped`, `TestADrainEndsBesideMutedSpeakers`, `TestAFrozenRelayThatHasLostARoomWaitsForAStalledLink`
-- `TestAGoSpeakerKeepsItsSeatAndGetsItsRoleAtAHandOver`, `TestAKickBindsTheFeedWhileControlDoesNotHearTheRelay`, `TestAKickOrAnEndThatOvertakesABacklogKeepsWhatWasSaid`
-- `TestAMutedSpeakersSenderIsGivenNoVideo`, `TestAPauseOfTheOnlyRelayLeavesNoGap`, `TestAQuarantineInS3LastsAsLongAsItsRecording`
-- `TestAQuarantineOnDisksLastsAsLongAsItsRecording`, `TestARelayThatMissedAKickHandsInOnlyWhatCameBefore`, `TestARelayThatReturnsAfterTheEndIsStillHeard`
-- `TestARestartedEdgeNeverServesABannedUser`, `TestAnEncoderIsRecordedThroughALongPauseOfItsRelay`, `TestAnEncoderIsRecordedThroughAPauseOfItsRelay`
-- `TestAnEncoderIsRecordedThroughAShortPauseOfItsRelay`, `TestAnEncoderOutlivesADrain`, `TestAnEncoderOutlivesALongPauseOfItsRelayUntilAnotherConnects`
-- `TestAnEncoderOutlivesAPauseOfItsRelay`, `TestAnyCellKeepsTheQuarantineForTheOperator`, `TestChromiumsVideoIsRecordedThoughItCannotTellControl`
-- `TestFirefoxsVideoIsRecordedThoughItCannotTellControl`, `TestOnlyTheHostAndTheOperatorGetTracksThroughAnyCell`, `TestSeatsHandOversAndMessagesHoldBesideNodesOfTheLastRelease`
-- `TestTheLedgerDoesWithoutAFollowerWhoseDiskHangs`, `TestTheLedgerDoesWithoutALeaderWhoseDiskHangs`, `TestTheListOfNodesShowsRoomsWithoutAStandby`
-- `TestWhatALinkHoldsAtTheRoomsEndIsSaved`, `TestWhatIsMixedFromARestartedRelaysLogIsNotInTheTracksToo`, `TestWhatIsSentToARelayAsItStopsIsKept`
-- `TestWhatOnlyAStandbyThatLosesItsPostHasIsKept`
+- `TestABacklogOfFormat5IsRecordedAfterTheUpgrade`, `TestABacklogOfFormat5IsRecordedThoughItsMixerStartsLast`, `TestABacklogOutlivesTwoMixers`
+- `TestABacklogOutlivesTwoMixersAndAnEdge`, `TestABanGuardsTheRecordingOfARoomThatARecoveryEnded`, `TestABrowserThatWasReplacedHidesNobodysVideo`
+- `TestAClientThatReachesOnlyTheStandbyTakesOverAtOnce`, `TestAColdStartDoesWithoutAMemberWhoseDiskHangsAsItWaits`, `TestADisplacedNodeReturnsOnceItsNamesakeIsStopped`
+- `TestADrainEndsBesideMutedSpeakers`, `TestAGoSpeakerKeepsItsSeatAndGetsItsRoleAtAHandOver`, `TestALongPauseOfTheOnlyRelayLeavesNoGap`
+- `TestAMixerThatIsCutOffFromTheRelaysAloneLeavesNoGap`, `TestAMixerThatIsCutOffInAnOutageOfControlLeavesNoGap`, `TestAMixersDeathInAnOutageOfControlLeavesNoGap`
+- `TestAMixersPauseInAnOutageOfControlLeavesNoGap`, `TestAMutedSpeakersSenderIsGivenNoVideo`, `TestAPauseOfACellsTwoRelaysLeavesNoGap`
+- `TestAPauseOfBothRelaysBesideAThirdLeavesNoGap`, `TestAPrimaryThatIsCutOffFromTheMixerAndTheStandbyLeavesNoGap`, `TestAQuarantineInS3LastsAsLongAsItsRecording`
+- `TestAQuarantineOnDisksLastsAsLongAsItsRecording`, `TestARestartedEdgeNeverServesABannedUser`, `TestAShortCutOfTheOnlyMixerLeavesNoGap`
+- `TestAStandbyInUseThatIsCutOffFromTheMixerAndThePrimaryLeavesNoGap`, `TestAnEncoderOutlivesADrain`, `TestAnEncoderOutlivesALongPauseOfItsRelayUntilAnotherConnects`
+- `TestAnEncoderTakesOverFromABrowserAtOnce`, `TestAnEncoderThatNeverConnectsLeavesTheHostOnAir`, `TestAnyCellKeepsTheQuarantineForTheOperator`
+- `TestChromiumsVideoIsRecordedThoughItCannotTellControl`, `TestClientsThatNeverConnectLeaveTheSeatAsItWas`, `TestFirefoxsVideoIsRecordedThoughItCannotTellControl`
+- `TestOnlyTheHostAndTheOperatorGetTracksThroughAnyCell`, `TestPicturesOutliveARelayAndAMixerThatDieTogether`, `TestRelaysThatAreCutOffFromControlLeaveNoGapAsTheyFailOver`
+- `TestSeatsHandOversAndMessagesHoldBesideNodesOfTheLastRelease`, `TestTheLastSecondOutlivesTheOnlyMixerAndRelay`, `TestTheLedgerDoesWithoutAFollowerWhoseDiskHangs`
+- `TestTheLedgerDoesWithoutALeaderWhoseDiskHangs`, `TestTheOnlyMixerIsReplacedInAnOutageWithoutAHole`, `TestTheStudioLearnsOfANewEdge`
+- `TestTheStudioOutlivesTheReplacementOfEveryMember`, `TestVideoThatIsOffForAWhileWithNoMixerIsNotRecordedMeanwhile`, `TestVideoThatIsTurnedOffWithNoMixerIsRecordedUpToThen`
+- `TestWhatIsSaidOutlivesTheRelayThoughTheRoomEndsAtOnce`, `TestWhatIsSaidWithNoMixerOutlivesTheRelay`
