@@ -43,7 +43,7 @@ So the new fields need not wait for format 10: losing them gives no worse an ans
 
 SECURITY.md lists it. The main gap cannot be closed with bearer invitations: a host who takes the guest's seat, in everyone's sight, is that guest.
 
-A program on the packages of 0.8.0 whose plain guest has claimed a token gets a later role only under the same client, and loses it when the room is retired.
+A program on the packages of 0.8.0 whose plain guest has claimed a token gets a later role only under the same client. Its signaling stream then sends it a clean token, since a retired room has no secrets, and the last host must still get the tracks.
 
 ## Cost
 

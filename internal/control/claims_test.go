@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
@@ -321,4 +322,28 @@ func TestAHandOverWaitsForARelayThatMayKnowAModeratorsSecret(t *testing.T) {
 		}
 	}
 	must(p.operator.As(must(p.device("after it", bearer).claim()).Token).Bans(t.Context(), p.id))
+}
+
+func TestAFollowerWhoNeverClaimsAgainIsSentATokenOfItsOwnWithItsRole(t *testing.T) {
+	t.Parallel()
+	p := newFront(t, Config{}).panel()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	who := p.invite(api.InvitationRequest{})
+	guest := p.device("guest", must(p.as(ada).Token(ctx, p.id, who)).Token)
+	must(guest.change(room.Join))
+	must(p.do(ada, room.HandOver, ben))
+	exchanged, own := must(guest.claim()).Token, ""
+	p.catchUp()
+	_ = p.operator.As(exchanged).Follow(ctx, p.id, func(s api.Signal) {
+		if s.Seats != nil {
+			must(p.do(ben, room.HandOver, who))
+		} else if s.Token != "" {
+			own = s.Token
+			cancel()
+		}
+	})
+	if h := token.HolderOf(own); h.Speaker != who || h.SeenBy() != room.Nobody {
+		t.Errorf("the stream has sent a token of %+v", h)
+	}
 }

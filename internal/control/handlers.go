@@ -272,7 +272,12 @@ func (s *server) follow(ctx context.Context, in *struct {
 	renewed := token.Speaker(st.room, st.who)
 	renewed.User, renewed.Maker, renewed.Inviter, renewed.FormerHost = holder(ctx).User, st.maker, holder(ctx).Inviter, holder(ctx).FormerHost
 	st.secret, renewed.Secret = holder(ctx).Secret, holder(ctx).Secret
-	sign := func() string { return s.signAt(renewed, s.clock.Now()) }
+	sign := func() string {
+		if st.bound {
+			renewed.FormerHost, renewed.Secret = room.Nobody, 0
+		}
+		return s.signAt(renewed, s.clock.Now())
+	}
 	// With no bookmark, nothing says whether a cold start has undone an event that the client has heard.
 	st.mayHaveUndone = in.Bookmark == "" && in.After > 0 && r.Seats.Identities.Timeline != s.signals.timelineHash()
 	st.viewers.wanted = in.Viewers

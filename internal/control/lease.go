@@ -12,7 +12,7 @@ type lease struct {
 	expires time.Time
 	// renewable is set while the client has a seat. They would otherwise go off the air with their token.
 	renewable bool
-	// outgoing says that the token is under a secret which a rotation is about to drop.
+	// outgoing says that the token is under a secret which a rotation is about to drop, or is otherwise to be replaced at once.
 	outgoing bool
 	sign     func() string
 }
