@@ -6,7 +6,7 @@ results of the scenarios, and [one table](where-the-time-goes.md) says where the
 ## Bugs
 
 [The index of bugs](bugs/README.md) lists them by role and status. Each has a file: how it showed, what caused it, the fix or the attempt, its cost, and the test. [audits/](audits/README.md) has the
-tables of promises that held or broke.
+tables of promises that held or broke, and [one page](not-reached.md) lists what was tried and not fixed, or not reached.
 
 ## The baseline
 
@@ -59,6 +59,8 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Mutes](mutes.md): the speaker, the host and the operator have one each.
 - [One queue](one-queue.md) in the relay gives each packet one of three verdicts, and quarantines what stays unverified.
 - [Proof of the seats](proof-of-seats.md) is what lets a relay drop off-air media, however late it hears of an unmute.
+- [Two witnesses](two-witnesses.md) date a packet: the sender's clock counts only inside the relay's own evidence.
+- [Promotion](promotion.md) moves a quarantined packet to its track once the air log proves it.
 - [Backstage](backstage.md): one notion of on air for backstage, rehearsals and muted video.
 - [Kubernetes](kubernetes.md): a node drains itself on SIGTERM only if it is told to, and the cell forgets disposable nodes.
 - [Webhooks](webhook-ids.md) carry one event each, so that a retry keeps its id.
@@ -163,6 +165,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The catalog](catalog.md) takes ended rooms' heads out of the ledger.
 - [The cost of history](cost-of-history.md): a timeline for lists, an index for erasing, and void packs that are forgotten.
 - [Recovery](recovery.md) rebuilds the ledger from checkpoints and tombstones in the packs.
+- [Whose packs a recovery takes](whose-packs-a-recovery-takes.md): one rule for disks and S3.
 - [A recovery only appends](a-recovery-only-appends.md), and a writer from before it saves nothing.
 - [Two stores](two-stores.md) cannot go on with one, and keep the first promise.
 - [An edge polls](edge-polls.md) when a part is due, and watches only [rooms that are late](late-rooms-at-the-edge.md).

@@ -79,3 +79,5 @@ each passed once, and failed at seed 5101 with a lag of over 300 ms (`aligned`, 
 [The commit log on real nodes](the-log-under-faults.md) went through overlapping faults of mixers, stores and control, under many kicks. Nothing announced was lost, and no kicked speaker was heard.
 [The upgrade to commit logs](the-upgrade-to-logs.md) passed on quiet cores. A reading found one fault of a relay that goes back, which is fixed, and a run on one core left a short loss untraced.
 [Two tests that failed by chance](tests-that-failed-by-chance.md) were compared with their older forms. One had lost a bound, which is back.
+[The tests of the gate's invariants](the-tests-of-the-gates-invariants.md) and [those of recovery and hand-overs](the-tests-of-recovery-and-hand-overs.md) were compared with their older forms. Two had been eased, and are restored.
+[Three independent tests of format 10](format-10.md) covered the core, the clients and the operator's tools. They found 16 bugs, and no lost segment.

@@ -6,7 +6,7 @@ the host took of a server's cores in one second. A long hold in a run that passe
 [final.md](final.md) has the runs of the final build, 360373b4, and compares it with e6d77022 and the baseline.
 [main-c9c7c444.md](main-c9c7c444.md) has earlier runs of `main` and `stock`, and [admission.md](admission.md) and [first-refusals.md](first-refusals.md) those of full cells.
 [release.md](release.md) has every one-machine scenario on the release, and [every-check-after-the-fixes.md](every-check-after-the-fixes.md) the latest run of each check.
-[soak.md](soak.md) counts the repeated runs of tests, and their failures.
+[ci.md](ci.md) has every whole run of CI, and [soak.md](soak.md) counts the repeated runs of tests, and their failures.
 [backbone.md](backbone.md) has the backbone runs. [the-stricter-lab.md](the-stricter-lab.md) has the first runs that judged the quarantine.
 [stalls-again.md](stalls-again.md) has later ones, in which each packet that missed its track was traced.
 [stalls-on-fresh-seeds.md](stalls-on-fresh-seeds.md) has the latest, with each frame that lay late in its track.

@@ -6,11 +6,11 @@ Each row is one run of `bash .ci/run` on 32 cores, in a fresh clone. [The soak](
 
 | commit | outcome | cause |
 |---|---|---|
-| three builds up to eced1563 | Each passed once, and then failed one test in the run that decided. | The three below |
+| three builds up to eced1563 | Each failed one test in the run that decided, after other whole runs had passed. | The three below |
 | | `TestAWholeTrackObeysAMuteAndAKickAndLastsAsLongAsItsRecording` | [A relay acknowledged a mute before its loop woke](../bugs/a-revocation-was-acknowledged-before-its-loop-woke.md) |
-| | `TestASlotsFirstGOPSurvivesReordering` | A relay resent a listener's opening, which overflowed [the test's link](../bugs/a-tests-link-lost-and-queued-packets.md) |
-| | `TestPlayersSurfaceTheFeedsEventsLiveAndInReplay` | The page lost a replay's last message |
-| 8443550d | It passed twice, and then failed `TestHalfOfAFullRelaysRoomsTurnHostile`. | Admission told a room to try again for ever |
+| | `TestASlotsFirstGOPSurvivesReordering` | [A relay resent a listener's opening](../bugs/an-opening-was-resent-before-the-path-was-measured.md), which overflowed [the test's link](../bugs/a-tests-link-lost-and-queued-packets.md) |
+| | `TestPlayersSurfaceTheFeedsEventsLiveAndInReplay` | [The page lost a replay's last message](../bugs/a-busy-page-lost-the-last-timed-message.md) |
+| 8443550d | It passed twice, and then failed `TestHalfOfAFullRelaysRoomsTurnHostile`. | [Admission told a room to try again for ever](../bugs/a-refusal-as-too-soon-never-passed.md) |
 
 The commits between 8443550d and eced1563 were not kept. Their work is the one commit 7db99a0d, so the journal names some commits that this history lacks.
 
