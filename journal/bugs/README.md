@@ -6,11 +6,11 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 | role | open | limits | closed |
 |---|---|---|---|
-| [Relay](#relay) | 8 | 6 | 123 |
-| [Mixer](#mixer) | 4 | 1 | 67 |
-| [Control](#control) | 9 | 1 | 147 |
+| [Relay](#relay) | 11 | 6 | 123 |
+| [Mixer](#mixer) | 5 | 1 | 66 |
+| [Control](#control) | 9 | 1 | 148 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
-| [Store](#store) | 0 | 2 | 78 |
+| [Store](#store) | 0 | 2 | 79 |
 | [Edge](#edge) | 2 | 1 | 42 |
 | [Clients](#clients) | 4 | 0 | 50 |
 | [Operation](#operation) | 2 | 0 | 23 |
@@ -20,12 +20,15 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 **Open**
 
+- [Speech that was lost before a move was played after the return](a-lost-tail-was-played-after-the-return.md)
 - [A queue bunched keyframe requests](a-queue-bunches-keyframe-requests.md)
 - [A relay let a room go in the midst of a backlog](a-relay-let-go-amid-a-backlog.md)
 - [A relay that missed a return to the air saved nothing from after it](a-relay-missed-a-return.md)
 - [A revocation was acknowledged before the relay's loop woke](a-revocation-was-acknowledged-before-its-loop-woke.md)
 - [An offer's second audio or video track is dropped in silence](a-second-track-is-dropped-in-silence.md)
+- [An overloaded relay lost speech, and nothing counted it](an-overloaded-relay-lost-speech.md)
 - [FFmpeg over WHIP freezes on a lossy link if it sends few packets](ffmpeg-is-sent-more-than-it-reads.md)
+- [Firefox put a picture from under a mute in the recording](firefox-recorded-a-picture-from-under-a-mute.md)
 - [Trials of video cut a narrow listener's audio](trials-of-video-cut-a-listeners-audio.md)
 - [Packets that awaited their verdict died with their relay](waiting-packets-died-with-their-relay.md)
 
@@ -49,6 +52,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A copy of an offer replaced a later one](a-copy-of-an-offer-replaced-a-later-one.md)
 - [A browser whose downlink was dead lost speech, or was mixed early](a-dead-downlink-costs-speech.md)
 - [A Chromium whose downlink is dead sends little video](a-dead-downlink-holds-video-back.md)
+- [A relay's death lost up to a quarter second of the speech that awaited a verdict](a-death-lost-a-quarter-second-of-waiting-speech.md)
 - [A drain froze an encoder's picture](a-drain-froze-an-encoders-picture.md)
 - [A failed sync of the packet log was only logged](a-failed-sync-was-only-logged.md)
 - [After a relay's death, the survivor's first loops were overloaded while most were unused](a-failover-overloaded-a-relays-first-loops.md)
@@ -66,7 +70,6 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A sender that lagged just after a move lost speech then, and at each unmute](a-lagging-sender-lost-speech-after-a-move.md)
 - [A late repair passed for a duplicate](a-late-repair-passed-for-a-duplicate.md)
 - [A link's queue counted twice at an unmute](a-links-queue-counted-twice-at-an-unmute.md)
-- [Speech that was lost before a move was played after the return](a-lost-tail-was-played-after-the-return.md)
 - [Each change of relay put undecodable pictures in a simulcast speaker's track](a-move-garbled-a-simulcast-track.md)
 - [A change of relay let a lagging sender's mute out](a-move-let-a-lagging-senders-mute-out.md)
 - [A new standby vouched for the last words before a mute, which it lacked](a-new-standby-vouched-for-words-that-it-lacked.md)
@@ -96,6 +99,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A space in an offer turned retransmission off](a-space-in-an-offer-turned-retransmission-off.md)
 - [A speaker's slow video encoder put their picture out of step](a-speakers-slow-video-was-mixed-late.md)
 - [A stall of a link let muted speech out](a-stall-let-muted-speech-out.md)
+- [A stall made the relay reuse an SRTP nonce](a-stall-made-the-relay-reuse-a-nonce.md)
 - [A stalled link's backlog was policed away](a-stalled-links-backlog-was-policed-away.md)
 - [A standby vouched for speech that only the primary had](a-standby-vouched-for-what-it-lacked.md)
 - [A starved sender's report backdated muted speech](a-starved-senders-report-backdated-muted-speech.md)
@@ -124,7 +128,6 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A speaker's audio stayed choppy after a stall](audio-stayed-choppy-after-a-stall.md)
 - [Backlogs left the queue before the evidence that dates them](backlogs-left-before-their-dates.md)
 - [A relay that could send and not receive kept its rooms silent for 10 s](deaf-relay-keeps-its-speakers.md)
-- [Firefox put a picture from under a mute in the recording](firefox-recorded-a-picture-from-under-a-mute.md)
 - [Chromium lost a slot's first GOP](first-gop-lost-in-chromium.md)
 - [A sender whose first packets are lost as its numbers wrap is not decrypted](first-packets-lost-at-a-wrap.md)
 - [A guest could silence their seat for whoever had it next](guest-silences-their-seat.md)
@@ -171,6 +174,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A feed that has fallen far behind takes as long again to be live (open)](a-feed-far-behind-is-slow-to-be-live.md)
 - [A mixer grows for as long as a full disk holds its feeds](a-full-disk-makes-a-mixer-grow.md)
 - [Video whose every slice has the marker bit never reaches the feed](a-marker-on-each-slice-freezes-video.md)
+- [A second device's speech was dated by the first one's clock](a-second-device-was-dated-by-the-first.md)
 - [Video whose SPS ends early never reaches the feed](a-short-sps-loses-the-video.md)
 
 **Limits**
@@ -208,7 +212,6 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A mixer that woke from a pause cut parts before their packets had come](a-paused-mixer-gave-up-on-its-relay.md)
 - [A picture from just before `camera_on` was shown or saved](a-picture-from-before-camera-on.md)
 - [A room's last second was in no track](a-rooms-last-second-was-in-no-track.md)
-- [A second device's speech was dated by the first one's clock](a-second-device-was-dated-by-the-first.md)
 - [A second takeover adopted refused parts, and dropped the backlog behind them](a-second-takeover-adopted-refused-parts.md)
 - [A segment exceeded its playlist's BANDWIDTH](a-segment-exceeds-its-bandwidth.md)
 - [A shared screen sometimes misses its first seconds](a-shared-screen-starts-late.md)
@@ -407,6 +410,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A store with the only copies of a show was drained and removed](the-only-copies-were-drained-and-removed.md)
 - [A recording was deleted before its retention had passed](the-retention-counted-from-the-last-part.md)
 - [The wrong person was acted on, and input was dropped](the-wrong-person-was-acted-on.md)
+- [Timed messages filled the control disks](timed-messages-filled-the-control-disks.md)
 - [A client that reached only the standby did not replace the earlier one](two-clients-on-two-relays.md)
 - [Two clients with one token took the connection from each other for ever](two-clients-with-one-token.md)
 - [Two recovered cells never met again](two-recovered-cells-never-met.md)
@@ -525,6 +529,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A store that was taken for down said that it was whole](a-store-that-was-down-said-it-was-whole.md)
 - [A store that had been cut off was ready while it lacked packs](a-store-was-ready-while-it-refilled.md)
 - [A store whose files were removed said that it was whole, and the backup was erased](a-store-was-whole-without-its-files.md)
+- [A store with a dead disk counted as sound](a-store-with-a-dead-disk-counted-as-sound.md)
 - [A store that was started once without `--s3` stopped all new rooms](a-store-without-its-s3-flag-stopped-all-new-rooms.md)
 - [A surplus copy in a cell with zones](a-surplus-copy.md)
 - [A track repeated a packet whose copies were dated far apart](a-track-repeated-a-late-copy.md)
