@@ -8,7 +8,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 |---|---|---|---|
 | [Relay](#relay) | 11 | 6 | 123 |
 | [Mixer](#mixer) | 5 | 1 | 66 |
-| [Control](#control) | 9 | 1 | 148 |
+| [Control](#control) | 9 | 1 | 149 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
 | [Store](#store) | 0 | 2 | 79 |
 | [Edge](#edge) | 2 | 1 | 42 |
@@ -279,6 +279,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A cell left its service with events untold](a-cell-left-with-its-events-untold.md)
 - [A cell that had not joined its service denied the others' rooms](a-cell-that-had-not-joined-denied-rooms.md)
 - [A change that took effect was reported as refused](a-change-that-took-effect-was-reported-as-refused.md)
+- [A claim read a request that was still being decided](a-claim-read-a-request-that-was-still-being-decided.md)
 - [A control node's clock that was ahead put revocations in the future](a-clock-that-was-ahead-dated-revocations.md)
 - [A copy of a cell fought the original over the directory](a-copy-of-a-cell-fought-over-the-directory.md)
 - [A zone that was cut off marked all other nodes down when it came back](a-cut-off-zone-accused-the-rest.md)
