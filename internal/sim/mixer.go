@@ -231,9 +231,9 @@ func (m *mixerNode) follow(id room.ID, state ledger.Room) {
 		m.publisher.Claim(ledger.Bid{Room: id, Epoch: assigned.Epoch}, e.Init())
 	}
 	p.placement = state.Placement
-	if !m.cell.noQuarantine {
-		p.FollowPolicy(state.Placement.Booking.Policy)
-	}
+	policy := state.Placement.Booking.Policy
+	policy.NoQuarantine = policy.NoQuarantine || m.cell.noQuarantine
+	p.FollowPolicy(policy)
 	p.Seat(m.clock(), state.Seats, state.SeatsRev)
 	m.publisher.Seat(id, state.Seats, state.SeatsRev)
 	m.publisher.NoteDismissal(id, state.Placement.LastDismissal())
