@@ -161,6 +161,7 @@ func TestSpeechAfterAReturnAtTheEndOfAStallLiesInItsPlace(t *testing.T) {
 // mixer, and how far from its capture each packet of a guest's audio is saved.
 func (c *cell) placeAudio(g *guest, relays ...int) (run func(time.Duration), _ map[clock.Time]time.Duration) {
 	keeper, off := new(leftover.Keeper), map[clock.Time]time.Duration{}
+	keeper.Policy.NoQuarantine = true // Only a track counts.
 	keeper.Seat(c.now.Add(roomLead), new(c.seats))
 	for _, relay := range relays {
 		c.relays[relay].testSubscriber(trunk.Local, c.now).deliver = func(run trunk.Run) { keeper.Receive(run) }

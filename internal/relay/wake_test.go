@@ -119,6 +119,7 @@ func TestABrowsersFirstWordAfterItWakesIsPlaced(t *testing.T) {
 func (w *waking) kept() map[clock.Time]time.Duration {
 	keeper, cut := new(leftover.Keeper), leftover.Cut{Now: w.now, Passed: w.now}
 	seats := room.Seats{Version: 1, Seat: [room.MaxSeats]room.Seat{{Speaker: w.guest.id, Since: 1}}}
+	keeper.Policy.NoQuarantine = true // Only a track counts.
 	keeper.Seat(w.now, &seats)
 	kept, stream := w.mixed(400*ms), trunk.NewStream(1, 1)
 	for _, p := range w.got {

@@ -12,6 +12,7 @@ import (
 // keepTracks has the rig save what the mix leaves out, as a room does. The seats must not change afterwards.
 func (r *rig) keepTracks() *rig {
 	r.keeper = new(leftover.Keeper)
+	r.keeper.Policy.NoQuarantine = true // Only a track counts.
 	r.keeper.Seat(origin.Add(r.now), &r.seats)
 	for _, g := range r.guests {
 		g.kept = [media.Kinds]map[int64]time.Duration{{}, {}}
