@@ -21,3 +21,4 @@ All are fixed, and [the index](../bugs/README.md) has their files.
 ## Tests of the fixes
 
 Two further independent tests read the fixes, and tried to break them. They made 14 finds, most of them faults that a fix had brought in. [The list of what is left](../not-reached.md) has those that are open.
+A third tried the overloaded relay in six runs, and found no new bug. With 92% of the relay's CPU taken, 358 speakers on stalling links lost 220 s of speech, which the relay counted.

@@ -6,7 +6,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 | role | open | limits | closed |
 |---|---|---|---|
-| [Relay](#relay) | 11 | 6 | 123 |
+| [Relay](#relay) | 13 | 6 | 123 |
 | [Mixer](#mixer) | 5 | 1 | 66 |
 | [Control](#control) | 9 | 1 | 149 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
@@ -26,10 +26,12 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A relay that missed a return to the air saved nothing from after it](a-relay-missed-a-return.md)
 - [A revocation was acknowledged before the relay's loop woke](a-revocation-was-acknowledged-before-its-loop-woke.md)
 - [An offer's second audio or video track is dropped in silence](a-second-track-is-dropped-in-silence.md)
+- [An encoder's speech is lost as its relay's cut heals](an-encoders-speech-is-lost-as-a-cut-heals.md)
 - [An overloaded relay lost speech, and nothing counted it](an-overloaded-relay-lost-speech.md)
 - [FFmpeg over WHIP freezes on a lossy link if it sends few packets](ffmpeg-is-sent-more-than-it-reads.md)
 - [Firefox put a picture from under a mute in the recording](firefox-recorded-a-picture-from-under-a-mute.md)
 - [Trials of video cut a narrow listener's audio](trials-of-video-cut-a-listeners-audio.md)
+- [A packet lay late, and a picture was quarantined, on a host that stole its cores](two-misplacements-on-a-host-that-stole.md)
 - [Packets that awaited their verdict died with their relay](waiting-packets-died-with-their-relay.md)
 
 **Limits**

@@ -19,3 +19,7 @@ The commits between 8443550d and eced1563 were not kept. Their work is the one c
 | commit | took | outcome | cause |
 |---|---|---|---|
 | 6624ad6b | 19:35 | **Failed** two package tests. All 502 end-to-end tests passed. | Neither was by chance. `TestEveryRouteAgainstEveryCredential` found [a slip in reading the bearer scheme](../bugs/webhook-posts-had-no-content-type.md). `TestEveryKnownIssueHasATestAndADescription` found a mended bug that was still listed, and a folder that it did not search. |
+| 5ce2a2de | 0:30 | Stopped before its lint had ended | The index of bugs was out of date, which would have failed it. |
+| 491829b4 | 21:07 | **Failed** the simulation and two end-to-end tests. One test found the machine too busy to judge its times. | [A changed default had disarmed a planted bug](../audits/the-tests-of-the-last-fixes.md#a-keepers-default), which is mended. The other two came while the host stole over half of their cores, and [are not traced](../bugs/two-misplacements-on-a-host-that-stole.md). |
+
+`make upgrade` passed its four drills from 8443550d, once, with the servers of 491829b4.
