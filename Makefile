@@ -42,7 +42,7 @@ build: ## Build bin/kiteline, its codec and bin/kitelab
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 # Lint and all that compiles come first, side by side, so that nothing fills the disk's queue while tests run.
-test: ## Lint, and run every test. It takes under 20 minutes on 32 cores
+test: ## Lint, and run every test. It takes 20 minutes on 32 cores, and 70 on 8
 	@scripts/need npm
 	$(MAKE) --no-print-directory -j lint compile $(E2E_NEEDS)
 	@echo "$$(grep -rh --include='*_test.go' 'knownbug\.Expect' e2e internal player | wc -l) tests show docs/known-issues.md and docs/limits.md, and are expected to fail."
@@ -63,7 +63,7 @@ lint: $(LINT) $(WEB_TOOLS) ## Check format and style
 unit: untimed timed members sim ## Test the packages, under the race detector, and the simulation
 
 # With fewer packages at once than there are cores, the slowest get on although they share those cores.
-# The timeout is only for a hang. At idle priority the relay's tests take 15 minutes, and have taken 21 on a slow host.
+# The timeout is only for a hang. At idle priority the relay's tests take 15 minutes on 32 cores, and longer on 8.
 untimed: tools $(WEB_TOOLS)
 	go test -count 1 -race -timeout 60m -p $$(($$(nproc) / 2 + 1)) $$(go list $(SLOWEST) $(PACKAGES) | grep -vxF "$$(go list $(TIMED) ./internal/ledger/member ./internal/sim)")
 	cd web && npm test

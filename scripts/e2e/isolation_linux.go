@@ -8,8 +8,9 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// The tests that run at once, with their files, fit in baseMemory and memoryPerTest for each.
-const baseMemory, memoryPerTest = 16 << 30, 3 << 29
+// The tests that run at once, with their files, fit in memoryPerTest for each, beside what the packages' tests take.
+// That grows with the cores, since more packages then run at once.
+const baseMemory, memoryPerCore, memoryPerTest = 8 << 30, 1 << 28, 3 << 29
 
 // isolation returns the command that runs another with a loopback of its own, or nil if the kernel allows none.
 // It also returns how many tests may run at once. Without a loopback each, two tests might want the same ports.
@@ -22,7 +23,8 @@ func isolation(tmp string, cores int) (command []string, atOnce int) {
 		tmpfs    = `mount -t tmpfs tmpfs "$0" || exit; export TMPDIR="$0"; `
 	)
 	ways := [][]string{{"--net", "--mount", "sh", "-c", tmpfs + loopback, tmp}, {"--net", "sh", "-c", loopback, "sh"}}
-	if atOnce = int((max(availableMemory(), baseMemory) - baseMemory) / memoryPerTest); atOnce < cores {
+	reserved := baseMemory + memoryPerCore*uint64(cores)
+	if atOnce = int((max(availableMemory(), reserved) - reserved) / memoryPerTest); atOnce < cores {
 		ways, atOnce = ways[1:], cores
 	}
 	unshare := []string{"unshare"}

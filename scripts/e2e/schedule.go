@@ -9,10 +9,10 @@ import (
 const (
 	// poolShare of the cores go to the pool, which makes both parts of the machine finish at about the same time.
 	poolShare = 3.0 / 8
-	// A shared test books headroom times the CPU that it uses on average. Bookings seldom fill a core, so the pool is about half busy.
-	headroom = 1.5
 	// A cell is busiest as it starts, so for its first startUp a shared test books startUpBooking cores more.
 	startUp, startUpBooking = 3 * time.Second, 0.5
+	// A test of up to narrowCores leaves most of their time unused.
+	narrowCores = 3
 )
 
 // A schedule decides when each test starts, and on which cores. Cores are numbered from 0 here.
@@ -21,7 +21,8 @@ const (
 // size, but it books only a part of each. Background targets run on the whole pool, at idle priority. The other cores are for the
 // exclusive tests. Each part of the machine is open to the other's tests once it has no more of its own.
 //
-// A small machine has no pool. It runs the targets in turn, then the exclusive tests, and then the shared ones.
+// A small machine is all pool, so it runs the shared tests first. Its narrow exclusive tests then start although background
+// targets are still running, since those yield a core at once. The wider ones, which have the thinnest margins, wait for them.
 type schedule struct {
 	cores, pool int
 	atOnce      int // how many tests may run at the same time
@@ -39,18 +40,13 @@ type placement struct {
 // newSchedule orders the tests: the Makefile's targets first, then by their cores, and then the longest first.
 // The widest go first because a narrow test fills any gap, while a wide one would keep cores idle as it waited for enough.
 func newSchedule(tests []test, cores, atOnce int) *schedule {
-	s := &schedule{cores: cores, atOnce: atOnce}
+	s, widest := &schedule{cores: cores, pool: cores, atOnce: atOnce}, cores
 	if pool := int(poolShare * float64(cores)); pool >= usualCores {
-		s.pool = pool
+		s.pool, widest = pool, cores-pool
 	}
 	for _, t := range tests {
-		switch {
-		case t.class != background:
-			t.cores = min(t.cores, cores-s.pool)
-		case s.pool > 0:
+		if t.cores = min(t.cores, widest); t.class == background {
 			t.cores = s.pool
-		default:
-			t.class, t.cores = exclusive, cores
 		}
 		s.waiting = append(s.waiting, t)
 	}
@@ -97,7 +93,7 @@ func (s *schedule) coresFor(p placement, now time.Time) (cores []int) {
 			booked[core] += other.share(now)
 		}
 	}
-	inPool, outside := s.partsFor(p.class)
+	inPool, outside := s.partsFor(p.test)
 	for core := range s.cores {
 		if open := inPool && core >= s.cores-s.pool || outside && core < s.cores-s.pool; open && booked[core] < 1 {
 			cores = append(cores, core)
@@ -117,12 +113,13 @@ func (s *schedule) coresFor(p placement, now time.Time) (cores []int) {
 	return cores[:p.cores]
 }
 
-// partsFor reports whether a test of a class may start in the pool, and whether it may start outside.
-func (s *schedule) partsFor(c class) (inPool, outside bool) {
-	switch c {
+// partsFor reports whether a test may start in the pool, and whether it may start outside.
+func (s *schedule) partsFor(t test) (inPool, outside bool) {
+	switch t.class {
 	case exclusive:
+		lends := s.pool == s.cores && !t.isTarget() && t.cores <= narrowCores
 		needed := slices.ContainsFunc(s.waiting, func(t test) bool { return t.class != exclusive }) ||
-			slices.ContainsFunc(s.running, func(p placement) bool { return p.class == background })
+			!lends && slices.ContainsFunc(s.running, func(p placement) bool { return p.class == background })
 		return !needed, true
 	case shared:
 		return true, !slices.ContainsFunc(s.waiting, func(t test) bool { return t.class == exclusive })
@@ -131,7 +128,8 @@ func (s *schedule) partsFor(c class) (inPool, outside bool) {
 	}
 }
 
-// share returns how much of each of its cores a test books. A shared test with no record books them whole.
+// share returns how much of each of its cores a test books. A shared test books the CPU that it uses on average, or its cores whole
+// if it has no record. Bookings seldom fill a core, so the pool is about two thirds busy.
 func (p placement) share(now time.Time) float64 {
 	switch {
 	case p.class == background:
@@ -139,7 +137,7 @@ func (p placement) share(now time.Time) float64 {
 	case p.class == exclusive || p.cost.CPU == 0:
 		return 1
 	}
-	booking := headroom * p.cost.CPU / p.cost.Wall
+	booking := p.cost.CPU / p.cost.Wall
 	if now.Sub(p.began) < startUp {
 		booking += startUpBooking
 	}

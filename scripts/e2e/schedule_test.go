@@ -34,13 +34,21 @@ func TestTheSuiteRunsOnAnyMachineAndNoTestSharesCoresThatItOwns(t *testing.T) {
 	tests = append(tests,
 		test{name: "timed", cores: 8, cost: cost{Wall: 100}}, test{name: "sim", class: background, cost: cost{Wall: 900}},
 		test{folder: "e2e", name: "wide", cores: 64}, test{folder: "e2e", name: "wide and shared", cores: 64, class: shared})
-	for _, machine := range []struct{ cores, atOnce int }{{2, 4}, {8, 1}, {32, 70}} {
+	for _, machine := range []struct{ cores, atOnce int }{{2, 4}, {8, 1}, {8, 12}, {32, 70}} {
 		s, ran := newSchedule(tests, machine.cores, machine.atOnce), map[string]bool{}
 		took := replay(t, s, func(now time.Time) {
 			booked, owned, users := make([]float64, s.cores), make([]bool, s.cores), make([]int, s.cores)
+			inBackground := slices.ContainsFunc(s.running, func(p placement) bool { return p.class == background })
 			for _, p := range s.running {
 				if ran[p.name] = true; len(slices.Compact(slices.Sorted(slices.Values(p.on)))) != p.cores {
 					t.Fatalf("%s asks for %d cores, and has %v", p.name, p.cores, p.on)
+				}
+				mayLend := s.pool == s.cores && p.cores <= narrowCores && !p.isTarget()
+				if inBackground && p.class == exclusive && slices.Max(p.on) >= s.cores-s.pool && !mayLend {
+					t.Fatalf("on %+v, a background target runs on the cores of %s", machine, p.name)
+				}
+				if p.class == background {
+					continue
 				}
 				for _, core := range p.on {
 					booked[core], owned[core], users[core] = booked[core]+p.share(now), owned[core] || p.class == exclusive, users[core]+1
@@ -59,11 +67,25 @@ func TestTheSuiteRunsOnAnyMachineAndNoTestSharesCoresThatItOwns(t *testing.T) {
 	}
 }
 
+// CI has eight cores and 90 minutes. The set-up takes up to ten of those, and a test may have to repeat an invalid run.
+func TestByItsRecordsTheSuiteLeavesTimeToSpareInCI(t *testing.T) {
+	t.Chdir("../..")
+	tests, err := find()
+	if err != nil {
+		t.Fatal(err)
+	}
+	tests = append(tests, test{name: "timed", cores: 2, cost: cost{Wall: 480}}, test{name: "members", cores: 4, cost: cost{Wall: 150}},
+		test{name: "untimed", class: background, cost: cost{Wall: 1800}})
+	if took := replay(t, newSchedule(tests, 8, 12), func(time.Time) {}); took > 72*time.Minute {
+		t.Errorf("the tests would take %v on eight cores", took)
+	}
+}
+
 func TestASharedTestBooksByItsRecordAndWholeCoresWithoutOne(t *testing.T) {
 	for _, c := range []struct {
 		cost cost
 		most int // that run at once on two cores
-	}{{cost{}, 1}, {cost{Wall: 100, CPU: 80}, 1}, {cost{Wall: 100, CPU: 40}, 2}, {cost{Wall: 100, CPU: 20}, 5}} {
+	}{{cost{}, 1}, {cost{Wall: 100, CPU: 120}, 1}, {cost{Wall: 100, CPU: 60}, 2}, {cost{Wall: 100, CPU: 30}, 5}} {
 		var tests []test
 		for i := range 10 {
 			tests = append(tests, test{folder: "e2e", name: fmt.Sprint(i), cores: 2, class: shared, cost: c.cost})

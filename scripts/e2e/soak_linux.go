@@ -18,7 +18,7 @@ const (
 	// A test with cores of its own judges times, and the promises allow for no more than a busy scheduler's pauses.
 	longestPause, longestTimedPause = 300 * time.Millisecond, 25 * time.Millisecond
 	// In a soak, a shared test books this part of its usual share.
-	soakBooking = 0.5
+	soakBooking = 0.75
 )
 
 // The main thread outlives a goroutine that is locked to it, so pause must never run there.
