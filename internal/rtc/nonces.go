@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"sync/atomic"
+
+	"kiteline.dev/kiteline/internal/sys/prefetch"
 )
 
 // An SSRC and a packet's index make its SRTP nonce. Under GCM, whoever sees two different packets with one nonce can forge others.
@@ -39,18 +41,26 @@ type markRing struct {
 
 func (r *markRing) at(index Seq) *mark { return &r.marks[int(index)&(len(r.marks)-1)] }
 
-// admit reports whether a sealed packet may be sent, and remembers it if so. It may if its index is unused, or was used for the same
-// bytes. An index that is window or more behind its SSRC's newest may have been forgotten, and is then refused without being counted.
-func (s *sealedIndexes) admit(ssrc uint32, index Seq, tag []byte, window int) bool {
+// ringFor returns an SSRC's ring, with room for at least window marks, and prefetches the mark of an index. The ring has left the CPU's
+// cache since its last packet, so the caller should ask for it before sealing, which takes about as long as the trip to memory.
+func (s *sealedIndexes) ringFor(ssrc uint32, index Seq, window int) *markRing {
 	i := slices.Index(s.ssrcs, ssrc)
 	if i < 0 {
 		i = len(s.ssrcs)
 		s.ssrcs, s.rings = append(s.ssrcs, ssrc), append(s.rings, markRing{index, make([]mark, window)})
 	}
-	r, sealed := &s.rings[i], mark(be.Uint32(tag)|1)
+	r := &s.rings[i]
 	if len(r.marks) < window {
 		r.grow(window)
 	}
+	prefetch.Of(r.at(index))
+	return r
+}
+
+// admit reports whether a sealed packet may be sent, and remembers it if so. It may if its index is unused, or was used for the same
+// bytes. An index that is a whole ring or more behind the newest may have been forgotten, and is then refused without being counted.
+func (r *markRing) admit(ssrc uint32, index Seq, tag []byte) bool {
+	sealed := mark(be.Uint32(tag) | 1)
 	if index > r.newest {
 		for skipped := max(r.newest, index-Seq(len(r.marks))) + 1; skipped < index; skipped++ {
 			*r.at(skipped) = unsealed
