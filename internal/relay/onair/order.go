@@ -44,7 +44,7 @@ func (o *order) take(p *trunk.Packet, a *Arrival, own step) (_ step, repair bool
 		own = o.newest.lead(a, own)
 	}
 	if started && p.Seq > o.newest.seq+1 {
-		o.gaps = append(slices.Delete(o.gaps, 0, max(0, len(o.gaps)+1-maxGaps)), gap{o.newest, own})
+		o.gaps = append(o.gaps[max(0, len(o.gaps)+1-maxGaps):], gap{o.newest, own})
 	}
 	o.newest = own
 	return own, a.Repair
