@@ -191,10 +191,12 @@ func (s *audioSlot) again(wire uint16, p *trunk.Packet) (downlink.Place, *stream
 
 // record returns the ring's entry for a packet, which overwrites that of an older packet.
 func (s *audioSlot) record(seq rtc.Seq) *downlink.Record {
-	if s.sent == nil {
-		s.sent = new([sentAudioSize]sentAudio)
+	ring := s.sent // With a copy of the pointer, the compiler need not read the ring's first entry to check it for nil.
+	if ring == nil {
+		ring = new([sentAudioSize]sentAudio)
+		s.sent = ring
 	}
-	sent := &s.sent[seq%sentAudioSize]
+	sent := &ring[seq%sentAudioSize]
 	sent.seq = uint32(seq)
 	return &sent.Record
 }

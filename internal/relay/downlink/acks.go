@@ -79,19 +79,21 @@ func (l *Link) number(now clock.Time, p *outgoing) uint16 {
 		log = &sendLog{next: 1, judged: 1, heard: now.Add(l.rtt), margin: l.rtt / firstMargin}
 		l.log = log
 	}
-	seq, e := log.next, logEntry{sentAt: Shorten(now), firstSentAt: Shorten(now), slot: -1}
+	// The entry is written in place. A copy of fields that were just set would wait until the last packet's ciphertext has been stored.
+	seq, e, firstSentAt := log.next, log.entry(log.next), Shorten(now)
+	e.sentAt, e.slot, e.seq, e.status = Shorten(now), -1, 0, unreported
 	if slot, kind, ok := rtc.SlotOf(p.header.SSRC); ok && kind == rtc.Video {
 		e.slot, e.seq = int8(slot), uint16(p.header.Seq)
 	} else if slot, ok := rtc.SlotOfRepair(p.header.SSRC); ok && p.rtx {
 		e.slot, e.seq = int8(slot), binary.BigEndian.Uint16(p.payload)
 		if earlier := log.next.Widen(p.record.transportSeq); log.holds(earlier) {
-			e.firstSentAt = log.entry(earlier).firstSentAt
+			firstSentAt = log.entry(earlier).firstSentAt
 		}
 	}
 	if e.slot >= 0 && e.seq <= doubtedOpening {
 		e.status = missing
 	}
-	*log.entry(seq) = e
+	e.firstSentAt = firstSentAt
 	log.next, log.judged = seq+1, max(log.judged, seq+1-LogSize)
 	// Without RTX there is no padding to probe with, and the estimate must do with receiver reports.
 	if b, size := &l.Bandwidth, p.size()+UDPOverhead; l.formats.padding != 0 {

@@ -187,7 +187,9 @@ func (o *Outbox) sealBatch(window []outgoing, shapes []shape, to *recipient) []s
 		rest = slices.Delete(rest, tail, tail+1)
 	}
 	if len(o.sealed) > start { // The cipher may have refused them all.
-		o.datagrams = append(o.datagrams, rtc.Datagram{Addr: to.addr, Data: o.sealed[start:], Segment: int(size) - to.cipher.Saving()})
+		o.datagrams = append(o.datagrams, rtc.Datagram{})
+		d := &o.datagrams[len(o.datagrams)-1] // It is completed in place, as in add.
+		d.Addr, d.Data, d.Segment = to.addr, o.sealed[start:], int(size)-to.cipher.Saving()
 	}
 	return rest
 }

@@ -10,7 +10,6 @@ const historySize = 2048
 
 // transportCC is the state of a listener who reports each packet's arrival.
 type transportCC struct {
-	history [historySize]sentPacket
 	// Packets up to newest have been sent, those up to reported have had feedback,
 	// and those up to settled are no longer expected to arrive out of order.
 	newest, reported, settled rtc.Seq
@@ -23,6 +22,9 @@ type transportCC struct {
 	probe probe
 	// shortQueue is set if the latest congestion showed as loss and not as delay, or left a queue that may be full.
 	shortQueue bool
+
+	// history comes last, because Go checks a pointer for nil by reading the struct's first byte, which must be in a prefetched line.
+	history [historySize]sentPacket
 }
 
 type sentPacket struct {
@@ -59,7 +61,8 @@ func (e *Estimator) Sent(now clock.Time, seq rtc.Seq, size int) {
 		t.probe.sent++
 	}
 	t.newest, t.settled = seq, max(t.settled, seq-historySize+1)
-	*t.packet(seq) = sentPacket{at: now, offset: uint32(e.sent)}
+	p := t.packet(seq)
+	p.at, p.offset, p.status, p.repeated = now, uint32(e.sent), unreported, false
 }
 
 // Repeated notes that a packet was retransmitted byte for byte, and so under its old number.
