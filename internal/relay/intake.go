@@ -85,6 +85,7 @@ func (s *sender) warmParts() {
 	if !s.isRTP {
 		c.capture.WarmForRTCP()
 		if s.mayAck() {
+			prefetch.Of(&listener.room)
 			listener.link.Warm()
 		}
 		return
@@ -95,6 +96,9 @@ func (s *sender) warmParts() {
 	prefetch.Fields(&room.due, &room.nextNACK)
 	prefetch.Of(&room.nackAt[c.seat])
 	prefetch.Fields(&room.spec.real, &room.spec.thin)
+	if c.formats.TransportCC != 0 {
+		prefetch.Of(&c.arrivals)
+	}
 }
 
 // warmDelivery prefetches the key, and what a new packet is dated, judged and stored by.
@@ -109,6 +113,9 @@ func (s *sender) warmDelivery() {
 	}
 	room, listener, kind := c.room, c.listener, s.kind
 	c.cipher.WarmToOpen(rtc.RTP)
+	if c.formats.TransportCC != 0 {
+		c.arrivals.WarmToRecord()
+	}
 	c.receivers[kind].Warm()
 	if s.delivers = c.simulcast != nil || c.receivers[kind].MayDeliver(s.datagram); !s.delivers || room == nil || listener == nil {
 		return
