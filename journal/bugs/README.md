@@ -6,7 +6,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 | role | open | limits | closed |
 |---|---|---|---|
-| [Relay](#relay) | 13 | 6 | 123 |
+| [Relay](#relay) | 14 | 6 | 123 |
 | [Mixer](#mixer) | 5 | 1 | 66 |
 | [Control](#control) | 9 | 1 | 149 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
@@ -20,6 +20,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 **Open**
 
+- [A muted speaker's first packet went to the quarantine, seconds into the mute](a-first-packet-in-a-mute-is-quarantined.md)
 - [Speech that was lost before a move was played after the return](a-lost-tail-was-played-after-the-return.md)
 - [A queue bunched keyframe requests](a-queue-bunches-keyframe-requests.md)
 - [A relay let a room go in the midst of a backlog](a-relay-let-go-amid-a-backlog.md)
