@@ -191,10 +191,12 @@ func (s *stream) histories(yield func(*packetlog.History) bool) {
 	}
 }
 
-func (s *stream) setSource(source uint64) {
+// setSource moves the stream to a source. See [packetlog.Origin] for appointed.
+func (s *stream) setSource(source uint64, appointed clock.Time) {
 	if source != s.history.Source {
 		for h := range s.histories {
-			h.SetSource(source)
+			s.log.Move(h, source)
+			h.Appointed = appointed
 		}
 	}
 }

@@ -43,7 +43,7 @@ type History struct {
 	overdue     bool         // the history's source is overdue
 	closed      bool         // the stream has ended, and only the log still has the history
 	keyframes   []clock.Time // upper bounds on the keyframes' capture times, at least RepairTime apart
-	saved       checkpoint   // the last that the source's offset has passed
+	saved       checkpoint   // the last that the source's offset has passed, or that an earlier source owes
 	checkpoints []checkpoint // the later ones
 	marked      Position     // the end of the last checkpoint
 	stored      Position     // the store has been given the records before this
@@ -59,6 +59,9 @@ type Origin struct {
 	Stream  trunk.Stream
 	Local   bool // they come to this relay straight from the speaker
 	OffAir  bool // the packets are only for listeners, and are never logged
+	// Appointed is a time on the loop's clock after the appointment of a local history's source. Other relays take a new source to have
+	// nothing from before its appointment, so none of its packets counts as having arrived before this.
+	Appointed clock.Time
 }
 
 type page struct {
@@ -187,7 +190,7 @@ func (h *History) Arrived(ticked clock.Time, lead time.Duration) clock.Time {
 	if h.Empty() {
 		return 0
 	}
-	return max(ticked+1, h.written.Add(lead))
+	return max(ticked+1, max(h.written, h.Appointed).Add(lead))
 }
 
 // pass marks as saved the records that the source's committed offset has passed.
@@ -197,14 +200,6 @@ func (h *History) pass(offset clock.Time) {
 		h.saved = h.checkpoints[n]
 	}
 	h.checkpoints = slices.Delete(h.checkpoints, 0, n)
-}
-
-// SetSource moves a history to another source. An encoder's stream may outlast its source, and its unsaved
-// records then belong to the new one.
-func (h *History) SetSource(source uint64) {
-	if source != h.Source {
-		h.Source, h.stored, h.untailed = source, 0, h.end
-	}
 }
 
 // Read sets p from the record at a position, if that is still held.

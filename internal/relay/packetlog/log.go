@@ -72,6 +72,7 @@ type Log struct {
 	safe    clock.Time // no mixer needs what was captured earlier
 	offsets feed.Offsets
 
+	lead          time.Duration // as of the last Moment
 	began, marked clock.Time
 	spilled       clock.Time // when the store was last given any packets
 	ticks         int
@@ -114,9 +115,25 @@ func (l *Log) Copy(now clock.Time, run trunk.Run) {
 		l.Open(h, Origin{Source: run.Source, Speaker: run.Speaker, Stream: run.Stream})
 		h.closed, l.copies[key] = true, h
 	}
+	l.Move(h, run.Source)
 	h.appendCopies(now, run.Records)
-	h.SetSource(run.Source)
 	h.Checkpoint(now, run.Arrived)
+}
+
+// Move gives a history to another source, since an encoder's stream may outlast its source. The history's records must all have
+// checkpoints, which [Log.MarkOwn] makes for the relay's own source.
+//
+// A record belongs to one source for good, as only that source's offset can show it to be saved. So the store takes the unsaved records
+// under the old source, and owes them. To the new source they are only context.
+func (l *Log) Move(h *History, source uint64) {
+	if source == h.Source {
+		return
+	}
+	if h.pass(l.offsets.Of(h.Source)); !h.OffAir && !h.Unwanted && len(h.unstored()) > 0 {
+		(&spill{log: l, source: h.Source, lead: l.lead}).run()
+	}
+	h.pass(never)
+	h.Source, h.stored, h.untailed = source, 0, h.end
 }
 
 // Restore keeps a run of packets that the other relay has read from its own Store. peer is that relay's source. The run's
@@ -214,7 +231,7 @@ func (l *Log) Tick(at Moment) {
 	}
 	// The new records may be as old as the last tick, which after a pause of the loop is long ago.
 	made, paused := max(l.marked, l.began), now.Sub(l.marked) > checkpointsPerBlock*grain
-	l.marked, l.ticks = now, l.ticks+1
+	l.lead, l.marked, l.ticks = lead, now, l.ticks+1
 	was, periodic := l.overdue, paused || l.ticks%checkpointsPerBlock == 0
 	l.overdue = nil
 	l.warm()
@@ -274,12 +291,21 @@ func (l *Log) release(now clock.Time) {
 	}
 }
 
-// Flush has the store write all that is not saved, as the relay lets the room go or stops.
-func (l *Log) Flush(at Moment) {
+// MarkOwn gives all records of the relay's own source a checkpoint. Call it before the relay becomes another source, since no later
+// Tick would.
+func (l *Log) MarkOwn(at Moment) {
+	l.lead = at.Lead
 	for _, h := range l.histories {
 		if h.Source == at.Own {
-			h.Checkpoint(at.Now, h.Arrived(at.Ticked, at.Lead))
+			h.Checkpoint(max(l.marked, l.began), h.Arrived(at.Ticked, at.Lead))
 		}
+	}
+}
+
+// Flush has the store write all that is not saved, as the relay lets the room go or stops.
+func (l *Log) Flush(at Moment) {
+	l.MarkOwn(at)
+	for _, h := range l.histories {
 		h.pass(l.offsets.Of(h.Source))
 	}
 	for _, h := range l.histories {

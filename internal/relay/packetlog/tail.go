@@ -73,7 +73,7 @@ func (t *Tail) add(now clock.Time, h *History, video bool, record []byte) {
 	if video {
 		lane = videoLane
 	}
-	arrived := max(t.watermark+1, now.Add(t.lead)) // as in History.Arrived
+	arrived := max(t.watermark+1, max(now, h.Appointed).Add(t.lead)) // as in History.Arrived
 	run := trunk.Run{Speaker: h.Speaker, Stream: h.Stream, Source: h.Source, Arrived: arrived, Records: record}
 	t.reserve(lane, len(record))
 	b := t.say(lane, h.room, trunk.Message{Kind: trunk.Packets, Run: run})
