@@ -13,6 +13,7 @@ import (
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/connlimit"
 	"kiteline.dev/kiteline/internal/sys/prefetch"
 )
 
@@ -47,6 +48,7 @@ type Client struct {
 
 	mu        sync.Mutex
 	subs      map[uint32]*Subscription
+	closing   map[uint32]*Subscription // see Subscription.Close
 	lastID    uint32
 	loops     *[MaxLoops]atomic.Int64 // this connection's ticks; nil without one
 	outbox    []byte                  // requests that wait to be written
@@ -80,7 +82,7 @@ const maxTouches = 10
 // until ctx ends or it is closed.
 func Connect(ctx context.Context, dialer Dialer, addr string) *Client {
 	ctx, stop := context.WithCancel(ctx)
-	c := &Client{stop: stop, wake: make(chan struct{}, 1), subs: map[uint32]*Subscription{}}
+	c := &Client{stop: stop, wake: make(chan struct{}, 1), subs: map[uint32]*Subscription{}, closing: map[uint32]*Subscription{}}
 	go func() {
 		for ctx.Err() == nil {
 			err := c.session(ctx, dialer, addr)
@@ -185,7 +187,8 @@ func (s *Subscription) Want(wants Wants) {
 	}
 }
 
-// Close ends the subscription. One delivery may still be under way.
+// Close ends the subscription. One delivery may still be under way. In the scopes Peer and Backup, so may all the packets that the relay
+// had sent before it heard of this. They are the only other copy of its last moments, if it has just died.
 func (s *Subscription) Close() {
 	c := s.client
 	c.mu.Lock()
@@ -193,6 +196,14 @@ func (s *Subscription) Close() {
 	s.closed.Store(true)
 	delete(c.subs, s.request.ID)
 	c.send(Request{Verb: Unsubscribe, ID: s.request.ID})
+	if s.request.Scope == Peer || s.request.Scope == Backup {
+		c.closing[s.request.ID] = s
+		time.AfterFunc(connlimit.WriteTimeout, func() { // A relay gives up a reader that is further behind.
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			delete(c.closing, s.request.ID)
+		})
+	}
 }
 
 // send queues r if there is a connection. The caller holds c.mu.
@@ -250,7 +261,8 @@ func (c *Client) restart(loops *[MaxLoops]atomic.Int64) {
 	}
 }
 
-// write sends requests until ctx ends or a write fails, and then closes conn.
+// write sends requests until ctx ends or a write fails, and then closes conn. If the relay has closed its end, the reader first gets what
+// is left in the socket.
 func (c *Client) write(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
 	again := time.NewTicker(retry)
@@ -267,7 +279,11 @@ func (c *Client) write(ctx context.Context, conn net.Conn) {
 			c.outbox, c.keyframes = nil, 0
 			c.mu.Unlock()
 			_ = conn.SetWriteDeadline(time.Now().Add(ioTimeout)) // fails only where Write does
-			if _, err := conn.Write(requests); err != nil {
+			_, err := conn.Write(requests)
+			if errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) {
+				<-ctx.Done()
+			}
+			if err != nil {
 				return
 			}
 		}
@@ -332,7 +348,7 @@ func (c *Client) turnTo(id uint32, last *Subscription) *Subscription {
 		last.successor = id
 	}
 	if s == nil {
-		return nil
+		return c.closing[id]
 	}
 	if next := c.subs[s.successor]; next != nil {
 		for _, memory := range &next.touches {
