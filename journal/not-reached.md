@@ -9,7 +9,6 @@
 | A relay with under a tenth of its CPU loses speech | [Shedding at once, and reading before sending,](falling-behind.md) ended the loss at 90% of a core stolen, and not at 95%. |
 | Timestamps that fall behind and catch up leak | [Two witnesses](two-witnesses.md) ended every other leak by a sender's clock that had been shown. This one is the twin of an honest backlog. |
 | Speech that is resent at a first visit to a relay stays in the quarantine | The rule that dates a repair by its predecessor brought this in. We kept the rule, since it closes two leaks. |
-| An encoder's speech is lost as its relay's cut heals | [A flush before the source changes](bugs/an-encoders-speech-is-lost-as-a-cut-heals.md) ended nearly all of it. That fix and its test are not merged. |
 | A relay that dies just after missing an unmute loses up to 3 s | Saving that speech at once would put the start of every mute on disk. |
 | The webhook's last second of events is lost with the ledger | [Events are saved twice a second,](bugs/a-recovery-lost-what-only-the-ledger-had.md) and no change waits for that. |
 
@@ -21,7 +20,7 @@ Firefox's stale picture, and the second device that is dated by the first.
 ## Reported, with no test yet
 
 - **Cells of different builds.** A request with a field that another cell's older build does not know gets that cell's 400, and not `unavailable`. No field is new since 0.8.0, so this shows only beside a cell of 0.7.0.
-- **Relays.** A standby closes its backup link 300 ms after the primary's death, and discards what it has not read. A cut-off relay quarantines all that was sent in a room where nobody was ever on air. A drain does not end beside an unreadable block.
+- **Relays.** A cut-off relay quarantines all that was sent in a room where nobody was ever on air. A drain does not end beside an unreadable block.
 - **Control.** If a cell's last speaker vanishes without closing a stream, their room stays open until someone else comes. The status is well while the bucket fails, if no room is live. Admission takes too many small rooms that fill later.
 - **Recovery.** It can say that the other stores have every pack while a zone is absent and one more store is on an old copy. A recording with gaps answered 503 for its thumbnail. A drained node on a hung disk does not exit.
 - **Encoders.** RTMP at five pictures a second with B-frames had no picture in the feed. A listener gets no video from a sender that never sets the marker bit. Datagrams of over 1,500 bytes are dropped, and the problem blames keyframes.

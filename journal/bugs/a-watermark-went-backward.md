@@ -21,9 +21,6 @@ Once the mixer had committed that offset, both relays took those packets for sav
 
 **Test.** `TestWhatALateLoopReadsAfterAWatermarkIsNotTakenForSaved`.
 
-## Read, and not tested
-
-A standby closes its backup link when its first listener comes, which after the primary's death is 300 ms later. If its trunk's reader is further behind than that, the rest of the primary's last batches is discarded.
-The standby does not vouch for that time, and the mixer and the primary's own disk have the packets. A loss would take the death of the mixer too, and a primary that never returns.
+The same reading found that [a standby discarded a dead primary's last packets](a-standby-discarded-a-dead-primarys-last-packets.md).
 
 **Role.** Relay.

@@ -1,12 +1,10 @@
-# An encoder's speech is lost as its relay's cut heals
-
-This bug is open. Its cause is known, and a fix has been tried but is not merged.
+# An encoder's speech was lost as its relay's cut healed
 
 **Found by** an independent test of the on-air gate, which checked what speakers sent against the feeds, the tracks and the quarantine.
 
 **How it showed.** Six rooms had a WHIP encoder each, and three relays were cut off from the other nodes in turn, six times for 6.4 s. The encoders went on sending. Nobody was muted, and nothing died. After some cuts, 60 to 180 ms of speech that had reached the relay within 0.7 s of the heal were in no feed, track or quarantine. In a room with `whole_tracks`, such speech could be in the feed and missing from the track. The rest of each cut was saved. Two runs had 8 such gaps, and a run with no cut had none. The build 8443550d has the bug too.
 
-**Cause.** Two rules disagree on whether a source can have packets from before it was appointed.
+**Cause.** Two rules disagreed on whether a source can have packets from before it was appointed. This is how it went:
 
 1. The relay loses the room in the cut. An encoder cannot move, so control assigns the room back after the heal, and the relay becomes a new source.
 2. The encoder's stream goes on. `History.SetSource` moves its unsaved records to the new source, but their checkpoints keep their arrival times, which are from before the appointment.
@@ -35,133 +33,46 @@ Four more changes of source had unstored checkpoints and lost nothing. In two of
 
 - We first suspected the mixer's verdicts, whose evidence names the source. But nobody was muted, and a doubt would have led to the quarantine. The gaps' lengths, all under 200 ms, pointed to the spill.
 - We expected one flush to be the whole fix. It left one packet: see below.
+- The trial's flush looked complete, and left the restart and the other relay's copy with the same mistake.
 
-## The fix that we would make
+## The fix
 
-It has two parts, both in `roomState.update`, for when the relay's source changes.
+**A record belongs to one source for good.** `Log.Move` replaces `History.SetSource`. It gives the store the unsaved records under the old source, and the history keeps them only as context. So the relay hands them in, and no mixer is asked to save them too.
 
-1. Call `s.log.Flush` before the streams move, so that the store has every unsaved record under the old source.
-2. Let no later record count as having arrived before the new source's appointment. The trial noted the time of the change, and `roomState.moment` took the later of that and the loop's watermark for `Ticked`. The real fix should use the source's `From` in the ledger, since the relay's clock may be behind control's.
+**No record of a new source counts as having arrived before its appointment.** `Origin.Appointed` is the floor for a checkpoint, for the tail and for the other relay's copy. It comes from the source's `From` in the ledger, since the relay's clock may be behind control's. It is 5 ms later than that, because both relays convert the time between two clocks while one is being slewed.
 
-| Build | Packets lost in each run of the real programs | Worst loss in virtual time |
+The same mistake was in four more places. We found them by reading, and none has been seen on real processes.
+
+| where | what it could lose | now |
+|---|---|---|
+| A restart within 10 s of the change. It rebuilt one history from the tail, and moved that to the new source. | All of the cut that only the tail had, which is up to 10 s. | It goes through `Log.Move`. |
+| That restart also passed over a packet of the tail if any block had it. The block may be the new source's, which has it only as context. | The same. | Only a block of the packet's own source counts, or one of no source. |
+| The other relay's copy moved in the same way. | The second copy of the old source's last packets. | It goes through `Log.Move`. |
+| A stream that had ended within 50 ms of the change never got its last checkpoint, since `Log.Tick` makes those only for the present source. | Its last packets, such as a batch of late or quarantined ones. | `Log.MarkOwn` makes them first. This has no test of its own. |
+
+## The options
+
+A first trial had two parts. Part 1 called `Log.Flush` before the streams moved. Part 2 let no later record count as having arrived before the relay heard of the change.
+
+| build | packets lost in each run of the real programs | worst loss in virtual time |
 |---|---|---|
 | unchanged, or with log lines only | 34, 39 | 180 ms |
 | part 1 | 0, 1, 0, 0 | 0 |
 | parts 1 and 2 | 0, 0 | 0 |
 
-The one packet reached the relay within a few milliseconds of the appointment, of which the relay heard 4 ms later. A loop reads its mailbox before its socket, and dates a datagram by the kernel's time of arrival. So that packet probably missed the flush, and joined the new source with an arrival that its offset passes. Part 2 is meant for that. This is an inference: one attempt to show it in virtual time lost nothing with part 1 alone, and the runs are too few to show that part 2 helps.
+The one packet reached the relay within a few milliseconds of the appointment. A loop reads its mailbox before its socket, and dates a datagram by the kernel's time of arrival. So that packet probably joined the new source with an arrival that its first offset passed. The final fix has not been through those runs of the real programs.
 
-We weighed two other fixes, and tried neither. New arrival times for all moved checkpoints would have the mixer replayed the whole cut, which the relay also hands in. And if the other relay did not vouch for the time before an appointment, feeds could wait for every new standby.
+| weighed | why not |
+|---|---|
+| The trial as it was | A flush writes every source's unsaved packets at once. The moved records also stayed unsaved under the new source, so a mixer that was back before its first commit saved seconds that the relay then handed in as well. |
+| End the streams, and open new ones under the new source | An encoder gives no keyframe on request, so the new stream's first seconds would lack their context. |
+| New arrival times for all moved checkpoints | The mixer would be replayed the whole cut, which the relay also hands in. |
+| The other relay does not vouch for the time before an appointment | Feeds could wait for every new standby. |
 
-**Cost.** Part 1 writes a room's unsaved packets to disk once at each change of source. That was not measured. Of the project's own tests, only the one below has run with either part, and the runs did not check for speech that is saved twice.
+**Cost.** A failover changes no relay's source, so it pays nothing. A relay that gets a room back shares the pages of at most 1.6 s with its store, which [leaves their write to the tail](../late-commits.md). A history has 8 bytes more.
 
-**Test.** None is in the suite yet. The one below is ready for `internal/relay/reassigned_test.go`, with a heading of its title in the known issues, and is expected to fail up to 250 ms. It runs two relays and their stores in virtual time, and plays the mixer's part, with the offset that the other relay reports. Five lengths of the cut, 40 ms apart, lose 0, 60, 60, 120 and 180 ms.
+Two cases can still store a packet twice, and a track then has it once. A mixer that reads the relay throughout may mix the last 50 ms, which the relay hands in too. And if the new source's offset never passes the change, its context is handed in as well.
 
-```go
-package relay
-
-import (
-	"testing"
-	"time"
-
-	"kiteline.dev/kiteline/internal/lab/knownbug"
-	"kiteline.dev/kiteline/internal/recording/feed"
-	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/sys/clock"
-	"kiteline.dev/kiteline/internal/wire/trunk"
-)
-
-// runApart runs on while neither relay gets anything from the other.
-func (c *cell) runApart(d time.Duration) {
-	stall := func(stalled bool) {
-		for _, r := range c.relays {
-			s := r.core.roomsByID[testRoom]
-			for _, l := range []link{s.link, s.backupLink, s.fetch} {
-				if l != nil {
-					l.(*testSubscriber).stalled = stalled
-				}
-			}
-		}
-	}
-	for range d / ms {
-		stall(true)
-		c.run(ms)
-	}
-	stall(false)
-}
-
-// The overdue log goes to the store every 200 ms, so the loss depends on where in that period the room comes back.
-func TestARelayThatGetsItsRoomBackSavesAllOfAnEncodersSpeech(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, "Up to 250 ms of an encoder's speech are lost as its relay gets the room back")
-	var worst time.Duration
-	for phase := time.Duration(0); phase < 200*ms; phase += 40 * ms {
-		lost := lostAsARoomComesBack(t, 6400*ms+phase)
-		t.Logf("a cut that is %v longer loses %v", phase, lost)
-		worst = max(worst, lost)
-	}
-	bug.Measure("milliseconds of speech that are saved nowhere", float64(worst/ms), 0, 250)
-}
-
-// lostAsARoomComesBack cuts the primary off, and then assigns it the room again as a new source. The mixer commits a part before it has
-// a trunk to that relay again. The result is how much of an encoder's speech is neither given to the mixer to save, nor handed in.
-func lostAsARoomComesBack(t *testing.T, cut time.Duration) time.Duration {
-	const oldSource, otherSource, newSource = 1, 2, 3
-	c, guests := withStores(t, 1<<30)
-	encoder, returning, other, since := guests[1], c.relays[primary], c.relays[standby], c.now
-	returning.core.roomsByID[testRoom].seats[1].conn.listener.slots = [rtc.Kinds]int{}
-	saved := map[uint32]bool{}
-	save := func(run trunk.Run) {
-		for p := range run.Packets() {
-			if tag := readFrameTag(p.Payload); !run.Saved && !tag.Video && tag.Speaker == encoder.id {
-				saved[tag.Frame] = true
-			}
-		}
-	}
-	guests[0].move(standby)
-	guests[2].move(standby)
-	c.runApart(cut)
-
-	spec := returning.core.roomsByID[testRoom].spec
-	spec.primary, spec.epoch, spec.source = false, firstEpoch+2, newSource
-	returning.core.carry(c.now, spec)
-	spec = other.core.roomsByID[testRoom].spec
-	spec.primary, spec.epoch, spec.peerSource, spec.peerFrom = true, firstEpoch+1, newSource, c.now.Add(roomLead)
-	other.core.carry(c.now, spec)
-
-	// The mixer takes the new source's offset from the other relay's word on its copies.
-	onRoomClock := func(t clock.Time) clock.Time { return t.Add(roomLead) }
-	offsets := feed.Offsets{{Source: oldSource, Before: onRoomClock(since)}, {Source: otherSource, Before: onRoomClock(c.now)}}
-	copies := other.subscribe(trunk.Request{Epoch: 1, Scope: trunk.Copies, Offsets: offsets}, c.now)
-	copies.deliver = save
-	c.runApart(400 * ms)
-	copies.Close()
-	offsets = append(offsets, feed.Offset{Source: newSource, Before: onRoomClock(copies.copied)})
-
-	mixer := returning.subscribe(trunk.Request{Epoch: 1, Offsets: offsets}, c.now)
-	mixer.deliver = save
-	for range 10 {
-		mixer.ask(trunk.Request{Verb: trunk.Progress, Since: onRoomClock(c.now), Safe: onRoomClock(c.now.Add(-time.Second)), Offsets: offsets})
-		c.run(500 * ms)
-		offsets = feed.Offsets{offsets[0], offsets[1], {Source: newSource, Before: onRoomClock(mixer.upTo)}}
-		for upload := returning.core.store.Late(1); upload != nil; upload = returning.core.store.Late(1) {
-			for _, log := range upload.Logs {
-				for _, run := range log.Runs {
-					save(run.Run)
-				}
-			}
-			returning.core.store.HandedIn(upload)
-		}
-	}
-
-	var lost time.Duration
-	for id, captured := range encoder.captured {
-		if !id.video && captured >= since && captured < c.now.Add(-time.Second) && !saved[id.number] {
-			lost += 20 * ms
-		}
-	}
-	return lost
-}
-```
+**Tests.** `internal/relay/reassigned_test.go` runs two relays and their stores in virtual time, and plays the mixer's part. It demands that each frame of speech is saved exactly once: after cuts of five lengths, with a clock that is behind, with a mixer that is back at once, after a restart, and from the other relay's copy.
 
 **Role.** Relay.
