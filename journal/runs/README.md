@@ -9,7 +9,7 @@ the host took of a server's cores in one second. A long hold in a run that passe
 [ci.md](ci.md) has every whole run of CI, and [soak.md](soak.md) counts the repeated runs of tests, and their failures.
 [backbone.md](backbone.md) has the backbone runs. [the-stricter-lab.md](the-stricter-lab.md) has the first runs that judged the quarantine.
 [stalls-again.md](stalls-again.md) has later ones, in which each packet that missed its track was traced.
-[stalls-on-fresh-seeds.md](stalls-on-fresh-seeds.md) has the latest, with each frame that lay late in its track.
+[stalls-on-fresh-seeds.md](stalls-on-fresh-seeds.md) has further ones, with each frame that lay late in its track, and [returns-within-stalls.md](returns-within-stalls.md) the latest.
 [traced-overloads.md](traced-overloads.md) follows each lost frame of some overloaded runs. [storms.md](storms.md) has later runs of `storm` and `sluggish`, [cost-of-the-fixes.md](cost-of-the-fixes.md) of `main`, and [faults-after-the-fixes.md](faults-after-the-fixes.md) of `failover`, `zombies` and `disks`. [main-309e5d65.md](main-309e5d65.md) compares `main.yaml` with 0.7.0.
 
 ## Format 6

@@ -259,8 +259,13 @@ func (f *flow) forget(part partNumber, idle bool, from *blocks) {
 		n++
 	}
 	if f.Video && !idle && n > 0 {
-		if key, _ := f.chain(f.beforeGap(min(n, len(f.packets)-1))); f.seen.Sub(f.packets[key].seen).Abs() <= maxContext {
-			n = key
+		// If the context of a gap is too old to keep, that of the frames after the gap may not be.
+		next := min(n, len(f.packets)-1)
+		for _, i := range [...]int{f.beforeGap(next), next} {
+			if key, _ := f.chain(i); f.seen.Sub(f.packets[key].seen).Abs() <= maxContext {
+				n = key
+				break
+			}
 		}
 	}
 	for i := range f.packets[:n] {

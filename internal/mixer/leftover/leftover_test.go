@@ -131,6 +131,21 @@ func TestAPacketThatComesAgainAfterItWasForgottenIsNotSaved(t *testing.T) {
 	r.want(Cut{}, "-2")
 }
 
+// The relay withholds a muted camera's packets, which leaves a gap in their numbers.
+func TestVideoThatResumesAfterALongPauseKeepsItsNewKeyframe(t *testing.T) {
+	r := newRig(t)
+	r.film(0, 20, 0, 1)
+	r.want(Cut{Mixed: shown(0, 0, 1)}, "")
+	r.later = maxContext - 2*time.Second
+	r.film(0, 20, 10, 11)
+	r.want(Cut{Mixed: shown(0, 10, 11)}, "")
+	r.later = maxContext + time.Second
+	r.film(0, 20, 12)
+	r.want(Cut{Mixed: shown(0, 12)}, "")
+	r.film(0, 20, 13)
+	r.want(Cut{}, "-10 -11 -12 -13")
+}
+
 func TestAFarBacklogThatLiveVideoHasOvertakenIsSavedWithItsContext(t *testing.T) {
 	r := newRig(t)
 	r.film(0, 20, 0, 1, 10)
