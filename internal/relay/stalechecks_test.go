@@ -32,9 +32,9 @@ func TestASpeakerWhoChangesAddressWhileTheirRelayStandsStillLosesNoSpeech(t *tes
 			c.run(3 * time.Second)
 			mixer, since := c.bothSources(), c.now
 			c.run(100 * ms)
-			c.after(time.Second, func() {
+			c.after(time.Second, func() { // The check is the first datagram to arrive from the new port.
 				g.active.rebind()
-				g.active.send(g.active.check())
+				g.active.relay.spy(g.active, g.active.check())
 			})
 			c.relays[primary].salvageAfter(3 * time.Second)
 			mixer.expectSaved(g, false, since, c.now)

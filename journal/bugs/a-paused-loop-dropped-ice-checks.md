@@ -2,7 +2,7 @@
 
 **Found by** reading how a loop [falls behind](../falling-behind.md). It has not been seen on real processes.
 
-**How it showed.** In virtual time, a speaker's port changed 1 s into a relay's pause of 3 s, and the speaker sent a check from the new port at once. All their speech from then to the pause's end was saved nowhere. An encoder has no standby to move to.
+**How it showed.** In virtual time, a speaker's port changed 1 s into a relay's pause of 3 s, and the speaker sent a check from the new port at once. The 2 s of speech from then to the pause's end were saved nowhere, if the sender no longer had them to resend. An encoder has no standby to move to.
 
 **Cause.** After a step of over 500 ms, `core.salvage` takes what has waited in the socket. It took RTP, RTCP and alerts, and dropped STUN. Only a check admits a new address, so the media behind the check belonged to no connection.
 

@@ -34,6 +34,7 @@ Four more changes of source had unstored checkpoints and lost nothing. In two of
 - We first suspected the mixer's verdicts, whose evidence names the source. But nobody was muted, and a doubt would have led to the quarantine. The gaps' lengths, all under 200 ms, pointed to the spill.
 - We expected one flush to be the whole fix. It left one packet: see below.
 - The trial's flush looked complete, and left the restart and the other relay's copy with the same mistake.
+- We feared that a restart would pass over the old source's packets in the tail, because the new source's blocks have them as context. But a room's blocks reach the disk in order, so the old source's are there first.
 
 ## The fix
 
@@ -41,12 +42,11 @@ Four more changes of source had unstored checkpoints and lost nothing. In two of
 
 **No record of a new source counts as having arrived before its appointment.** `Origin.Appointed` is the floor for a checkpoint, for the tail and for the other relay's copy. It comes from the source's `From` in the ledger, since the relay's clock may be behind control's. It is 5 ms later than that, because both relays convert the time between two clocks while one is being slewed.
 
-The same mistake was in four more places. We found them by reading, and none has been seen on real processes.
+The same mistake was in three more places. We found them by reading, and none has been seen on real processes.
 
 | where | what it could lose | now |
 |---|---|---|
-| A restart within 10 s of the change. It rebuilt one history from the tail, and moved that to the new source. | All of the cut that only the tail had, which is up to 10 s. | It goes through `Log.Move`. |
-| That restart also passed over a packet of the tail if any block had it. The block may be the new source's, which has it only as context. | The same. | Only a block of the packet's own source counts, or one of no source. |
+| A restart within 10 s of the change. It rebuilt one history from the tail, and moved that to the new source. | The old source's packets that only the tail had. That was one frame in the test. | It goes through `Log.Move`. |
 | The other relay's copy moved in the same way. | The second copy of the old source's last packets. | It goes through `Log.Move`. |
 | A stream that had ended within 50 ms of the change never got its last checkpoint, since `Log.Tick` makes those only for the present source. | Its last packets, such as a batch of late or quarantined ones. | `Log.MarkOwn` makes them first. This has no test of its own. |
 
@@ -64,12 +64,12 @@ The one packet reached the relay within a few milliseconds of the appointment. A
 
 | weighed | why not |
 |---|---|
-| The trial as it was | A flush writes every source's unsaved packets at once. The moved records also stayed unsaved under the new source, so a mixer that was back before its first commit saved seconds that the relay then handed in as well. |
+| The trial as it was | A flush writes every source's unsaved packets at once. The moved records also stayed unsaved under the new source, so a mixer that was back before its first commit saved the whole cut, which the relay then handed in as well. That was 317 frames in the test, with the old code. |
 | End the streams, and open new ones under the new source | An encoder gives no keyframe on request, so the new stream's first seconds would lack their context. |
 | New arrival times for all moved checkpoints | The mixer would be replayed the whole cut, which the relay also hands in. |
 | The other relay does not vouch for the time before an appointment | Feeds could wait for every new standby. |
 
-**Cost.** A failover changes no relay's source, so it pays nothing. A relay that gets a room back shares the pages of at most 1.6 s with its store, which [leaves their write to the tail](../late-commits.md). A history has 8 bytes more.
+**Cost.** A failover changes no relay's source, so it pays nothing. A relay that gets a room back shares the pages of at most 1.6 s with its store, which [leaves their write to the tail](../late-commits.md). If the new source is overdue too, the store writes the room's blocks, as it did before. A history has 8 bytes more.
 
 Two cases can still store a packet twice, and a track then has it once. A mixer that reads the relay throughout may mix the last 50 ms, which the relay hands in too. And if the new source's offset never passes the change, its context is handed in as well.
 

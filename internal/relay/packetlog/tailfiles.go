@@ -400,26 +400,21 @@ func (s *Store) restoreRoom(id room.ID, r *roomTail) {
 		return
 	}
 	slices.SortStableFunc(r.runs, func(a, b trunk.Run) int { return cmp.Compare(a.Arrived, b.Arrived) })
-	// A block of another source does not count, since it may have a packet only as context: see [Log.Move]. One of no source is always owed.
-	type storedPacket struct {
-		packetID
-		source uint64
-	}
-	stored := map[storedPacket]bool{}
+	stored := map[packetID]bool{}
 	for _, b := range cmp.Or(s.rooms[id], new(roomLog)).blocks {
 		if b.Arrived < r.runs[0].Arrived {
 			continue
 		}
 		data, _ := s.load(b) // If it fails, the tail's copy serves.
 		for id := range packetIDs(data) {
-			stored[storedPacket{id, b.Source}] = true
+			stored[id] = true
 		}
 	}
 	log := New(0, id, new(Pool), nil, s)
 	log.safe, log.offsets = r.safe, r.offsets
 	for _, run := range r.runs {
 		var p trunk.Packet
-		if p.Read(run.Records) > 0 && !stored[storedPacket{idOf(run, p), run.Source}] && !stored[storedPacket{idOf(run, p), 0}] {
+		if p.Read(run.Records) > 0 && !stored[idOf(run, p)] {
 			log.Copy(0, run)
 		}
 	}
