@@ -6,8 +6,8 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 | role | open | limits | closed |
 |---|---|---|---|
-| [Relay](#relay) | 14 | 6 | 123 |
-| [Mixer](#mixer) | 5 | 1 | 66 |
+| [Relay](#relay) | 13 | 6 | 126 |
+| [Mixer](#mixer) | 5 | 1 | 67 |
 | [Control](#control) | 9 | 1 | 149 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
 | [Store](#store) | 0 | 2 | 79 |
@@ -27,7 +27,6 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A relay that missed a return to the air saved nothing from after it](a-relay-missed-a-return.md)
 - [A revocation was acknowledged before the relay's loop woke](a-revocation-was-acknowledged-before-its-loop-woke.md)
 - [An offer's second audio or video track is dropped in silence](a-second-track-is-dropped-in-silence.md)
-- [An encoder's speech is lost as its relay's cut heals](an-encoders-speech-is-lost-as-a-cut-heals.md)
 - [An overloaded relay lost speech, and nothing counted it](an-overloaded-relay-lost-speech.md)
 - [FFmpeg over WHIP freezes on a lossy link if it sends few packets](ffmpeg-is-sent-more-than-it-reads.md)
 - [Firefox put a picture from under a mute in the recording](firefox-recorded-a-picture-from-under-a-mute.md)
@@ -80,6 +79,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A pause delayed every later unmute](a-pause-delayed-every-later-unmute.md)
 - [A pause of the only relay left a gap in the recording](a-pause-of-the-only-relay-leaves-a-gap.md)
 - [A pause of a cell's two relays left a gap in the recording](a-pause-of-two-relays-left-a-gap.md)
+- [A paused or starved loop dropped ICE checks](a-paused-loop-dropped-ice-checks.md)
 - [A relay that had stood still dated muted speech before the mute](a-paused-relay-backdated-muted-speech.md)
 - [After a recovery, a relay handed in what was saved already](a-recovery-had-saved-media-handed-in-again.md)
 - [A client that connected again lost speech on a connection that worked](a-redial-cut-speech-off.md)
@@ -104,6 +104,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A stall of a link let muted speech out](a-stall-let-muted-speech-out.md)
 - [A stall made the relay reuse an SRTP nonce](a-stall-made-the-relay-reuse-a-nonce.md)
 - [A stalled link's backlog was policed away](a-stalled-links-backlog-was-policed-away.md)
+- [A standby discarded a dead primary's last packets](a-standby-discarded-a-dead-primarys-last-packets.md)
 - [A standby vouched for speech that only the primary had](a-standby-vouched-for-what-it-lacked.md)
 - [A starved sender's report backdated muted speech](a-starved-senders-report-backdated-muted-speech.md)
 - [A successor saved late video without its keyframe](a-successor-lacked-the-keyframe-of-late-video.md)
@@ -120,6 +121,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [An encoder's lookahead put lips out of step](an-encoders-lookahead-put-lips-out-of-step.md)
 - [An encoder's muted backlog was saved](an-encoders-muted-backlog-was-saved.md)
 - [An encoder's queue counted twice after a pause](an-encoders-queue-counted-twice.md)
+- [An encoder's speech was lost as its relay's cut healed](an-encoders-speech-is-lost-as-a-cut-heals.md)
 - [A restarted relay took erased blocks for damage](an-erased-block-passed-for-damage.md)
 - [An older relay handed in withdrawals as packets](an-older-relay-handed-in-withdrawals.md)
 - [A listener's opening was resent before the path was measured](an-opening-was-resent-before-the-path-was-measured.md)
@@ -205,6 +207,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [An exit that the mixer heard of late left a gap in the recording](a-late-exit-left-a-gap.md)
 - [A speaker on a long path was left out of the feed](a-long-path-was-left-out.md)
 - [A mixer that was behind the ledger dropped the first video after an unmute](a-mixer-dropped-video-after-an-unheard-unmute.md)
+- [A mixer forgot the keyframe after a long pause of the video](a-mixer-forgot-the-keyframe-after-a-long-pause.md)
 - [A mixer that had the ledger and no relay recorded silence](a-mixer-with-no-relay-records-silence.md)
 - [A mixer's own pause counted against the standby](a-mixers-pause-counted-against-the-standby.md)
 - [A room that was moved just before an outage lost its pictures](a-move-before-an-outage-lost-it.md)
