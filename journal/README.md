@@ -203,6 +203,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Chance in virtual time](chance-in-virtual-time.md): a cheap way to shuffle goroutines, what it found, and the thinnest margins that remain.
 - [Races in the tests](races-in-the-tests.md): what reading them and delaying their goroutines found, and why hls.js holds at the death of its edge.
 - [Sharing cores](sharing-cores.md): which tests need cores of their own, and what each step toward a suite of 20 minutes gained.
+- [CI on eight cores](ci-on-eight-cores.md): how the whole suite fits a small machine, with no test taken out.
 - [Bounds on known bugs](bounds-on-known-bugs.md): what the tests that are expected to fail used to let pass, and the figures behind each bound.
 - [Faults come from outside](faults-from-outside.md) the nodes.
 - [Regions in the lab](regions-in-the-lab.md), and what one relay a room does across an ocean.

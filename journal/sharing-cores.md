@@ -61,7 +61,7 @@ No test was skipped as late. Two failed, and each for a new fault in the product
 ## What it costs
 
 Thirty-odd tests that judge time have 4 or 6 cores where they had 8. The two with the thinnest margins or the most browsers keep 8.
-The machine as a whole is about twice as busy. A machine of under 22 cores has no pool, and gains little: on 2 cores the replay takes 3 h 23 min.
+The machine as a whole is about twice as busy. A machine of under 22 cores had no pool then. [It now has one, and shared tests book less.](ci-on-eight-cores.md)
 
 The limit is now the 20 cores of the tests that judge time. Each 1,200 core-seconds of new ones add a minute.
 

@@ -1,6 +1,6 @@
 # Every whole run of CI
 
-Each row is one run of `bash .ci/run` on 32 cores, in a fresh clone. [The soak](soak.md) has the repeated runs of single tests.
+Each row is one run of `bash .ci/run` in a fresh clone, on 32 cores unless it says otherwise. [The soak](soak.md) has the repeated runs of single tests.
 
 ## Before format 10
 
@@ -21,5 +21,7 @@ The commits between 8443550d and eced1563 were not kept. Their work is the one c
 | 6624ad6b | 19:35 | **Failed** two package tests. All 502 end-to-end tests passed. | Neither was by chance. `TestEveryRouteAgainstEveryCredential` found [a slip in reading the bearer scheme](../bugs/webhook-posts-had-no-content-type.md). `TestEveryKnownIssueHasATestAndADescription` found a mended bug that was still listed, and a folder that it did not search. |
 | 5ce2a2de | 0:30 | Stopped before its lint had ended | The index of bugs was out of date, which would have failed it. |
 | 491829b4 | 21:07 | **Failed** the simulation and two end-to-end tests. One test found the machine too busy to judge its times. | [A changed default had disarmed a planted bug](../audits/the-tests-of-the-last-fixes.md#a-keepers-default), which is mended. The other two came while the host stole over half of their cores, and [are not traced](../bugs/two-misplacements-on-a-host-that-stole.md). |
+| 66d3c436 | 20:00 and 20:21 | Passed twice, with 507 tests. | |
+| e1d5d8a7, on [eight cores](../ci-on-eight-cores.md) | 67:23 | **Failed** one test of 507. | [A muted talk spurt was quarantined when a report was lost.](../bugs/a-muted-spurt-was-quarantined-when-a-report-was-lost.md) |
 
 `make upgrade` passed its four drills from 8443550d, once, with the servers of 491829b4.
