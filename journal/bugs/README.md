@@ -6,7 +6,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 | role | open | limits | closed |
 |---|---|---|---|
-| [Relay](#relay) | 13 | 6 | 126 |
+| [Relay](#relay) | 13 | 6 | 127 |
 | [Mixer](#mixer) | 5 | 1 | 67 |
 | [Control](#control) | 9 | 1 | 149 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
@@ -74,6 +74,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A link's queue counted twice at an unmute](a-links-queue-counted-twice-at-an-unmute.md)
 - [Each change of relay put undecodable pictures in a simulcast speaker's track](a-move-garbled-a-simulcast-track.md)
 - [A change of relay let a lagging sender's mute out](a-move-let-a-lagging-senders-mute-out.md)
+- [A muted talk spurt was quarantined when a report was lost](a-muted-spurt-was-quarantined-when-a-report-was-lost.md)
 - [A new standby vouched for the last words before a mute, which it lacked](a-new-standby-vouched-for-words-that-it-lacked.md)
 - [A passing read error lost an outage's speech](a-passing-read-error-lost-speech.md)
 - [A pause delayed every later unmute](a-pause-delayed-every-later-unmute.md)
