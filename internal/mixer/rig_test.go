@@ -36,6 +36,7 @@ type farEnd struct {
 	linked clock.Time
 	open   map[uint32]trunk.Scope
 	scopes []trunk.Scope // of the subscriptions so far
+	since  clock.Time    // of the latest
 	dials  int
 }
 
@@ -56,6 +57,7 @@ func (f *farEnd) Dial(context.Context, string, string) (net.Conn, error) {
 			if r.Verb == trunk.Subscribe {
 				f.set(func(f *farEnd) {
 					f.open[r.ID], f.scopes, f.oldest = r.Scope, append(f.scopes, r.Scope), max(f.oldest, f.archive)
+					f.since = r.Since
 				})
 			}
 			if r.Verb == trunk.Unsubscribe {

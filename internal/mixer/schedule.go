@@ -85,13 +85,12 @@ func byRank(a, b order) int {
 
 // cutDue gives the cutters, the mixer's worker goroutines, one part of each room that is due, in the order of their ranks.
 // A part that they have not begun by the next round is ranked again with that round's.
-func (m *mixer) cutDue() {
-	now, lost := m.node.Clock.Now(), m.node.Ledger.Lost() > 0
-	isolated := m.isolation.observe(lost)
+func (m *mixer) cutDue(ledgerLost bool) {
+	now, isolated := m.node.Clock.Now(), m.isolation.observe(ledgerLost)
 	m.due, m.orders = m.due[:0], m.orders[:0]
 	var triage Triage
 	for _, p := range m.assignments {
-		if p.due > now.Add(feed.SegmentDuration) { // The room clock has stepped back.
+		if clockSteppedBack := p.due > now.Add(feed.SegmentDuration); clockSteppedBack || p.hoardsInput(now) {
 			m.change(p, func(clock.Time) {})
 		}
 		if p.bid && !p.over {
@@ -120,7 +119,7 @@ func (m *mixer) cutDue() {
 	}
 	for _, p := range m.due {
 		o := order{
-			assignment: p, due: p.due, adrift: p.adrift, outage: lost,
+			assignment: p, due: p.due, adrift: p.adrift, outage: ledgerLost,
 			deadline: p.urgency.Deadline(p.due, p.ready), rank: triage.Rank(&p.urgency, p.due, p.ready, now),
 		}
 		if p.placement.Engine == room.Real {
@@ -130,6 +129,13 @@ func (m *mixer) cutDue() {
 	}
 	slices.SortFunc(m.orders, byRank)
 	m.cutters.assign(m.orders)
+}
+
+// hoardsInput reports whether a room that may cut nothing still takes live packets, although it is too far behind to use them.
+// No outcome comes for such a room, so the round must call [mixer.change]. That replaces its live subscriptions by a replay, which a
+// relay sends only a few seconds ahead of the room's next part.
+func (p *assignment) hoardsInput(now clock.Time) bool {
+	return p.due == 0 && p.claimed && !p.over && !p.intake.rewound && now.Sub(p.since) > keptInput
 }
 
 // passWatermarks tells the room how far each source has delivered.
