@@ -47,6 +47,15 @@ func read(ctx context.Context, kv KV, key string) (Entry, error) {
 	return res.Ops[0].Entry(), nil
 }
 
+// CountRooms returns how many rooms have a placement, as those that ended a moment ago still do. It transfers only one of them.
+func CountRooms(ctx context.Context, kv KV) (int, error) {
+	res, err := kv.Do(ctx, Txn{Then: []Op{GetRange(PlacePrefix, PrefixEnd(PlacePrefix), 1)}})
+	if err != nil {
+		return 0, fmt.Errorf("count the rooms: %w", err)
+	}
+	return len(res.Ops[0].Entries) + res.Ops[0].Omitted, nil
+}
+
 // scan visits every entry under a prefix, a page at a time, until visit fails.
 func scan(ctx context.Context, kv KV, prefix string, visit func(Entry) error) error {
 	const page = 1000 // of heads, about 400 KB

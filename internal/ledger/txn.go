@@ -174,6 +174,8 @@ type Result struct {
 	Ops []Result
 	// Entries holds what a get found.
 	Entries []Entry
+	// Omitted is how many more entries a get would have found without its limit.
+	Omitted int
 }
 
 // Entry returns what a get of one key found. Its Rev is 0 if the key is absent.

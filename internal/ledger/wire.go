@@ -56,7 +56,8 @@ func (k keyspace) decodeTxn(resp *pb.TxnResponse, rev int64) Result {
 		if nested := op.GetResponseTxn(); nested != nil {
 			return k.decodeTxn(nested, rev)
 		}
-		return Result{Rev: rev, Entries: each(op.GetResponseRange().GetKvs(), k.decodeEntry)}
+		got := op.GetResponseRange()
+		return Result{Rev: rev, Entries: each(got.GetKvs(), k.decodeEntry), Omitted: int(got.GetCount()) - len(got.GetKvs())}
 	})}
 }
 

@@ -34,6 +34,7 @@ func hasBacklog(now, since clock.Time) bool { return since != 0 && now.Sub(since
 type roundReport struct {
 	heartbeat.Report
 	troubled []problem.InRoom
+	rooms    int
 	made     time.Time
 }
 
@@ -115,5 +116,5 @@ func (m *mixer) report() {
 		}
 	}
 	m.metrics.rooms.Set(float64(len(m.assignments)))
-	m.latest.Store(&roundReport{r, troubled, time.Now()})
+	m.latest.Store(&roundReport{r, troubled, len(m.assignments), time.Now()})
 }

@@ -95,8 +95,8 @@ func (l *Ledger) run(t ledger.Txn, res *ledger.Result) {
 		from, to := l.span(op)
 		switch op.Kind {
 		case ledger.OpGet:
-			if op.Limit > 0 {
-				to = min(to, from+op.Limit)
+			if op.Limit > 0 && to > from+op.Limit {
+				to, res.Ops[i].Omitted = from+op.Limit, to-from-op.Limit
 			}
 			for _, e := range l.entries[from:to] {
 				e.Value = bytes.Clone(e.Value)

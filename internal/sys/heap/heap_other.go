@@ -13,6 +13,9 @@ func UseHugePages() {}
 // TouchAhead does nothing on this system.
 func TouchAhead(context.Context, int64, time.Duration, func(time.Duration)) {}
 
+// KeepHeadroom does nothing on this system.
+func KeepHeadroom(context.Context, func() int64, int64, time.Duration, func(time.Duration)) {}
+
 // BreakIn does nothing on this system.
 func BreakIn(int) {}
 
