@@ -135,6 +135,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [One packet for each nonce](nonces.md): the cipher remembers each recent tag, and refuses another.
 - [Aligning](aligning.md) free-running cameras to a fixed grid.
 - [The mixer's CPU](mixer-cpu.md) is 1.35 times its fixed work. It keeps one copy of each packet, and lateness adds no work.
+- [A mixer's headroom](mixer-headroom.md) is the resident memory that a takeover would need.
 - [One deadline](one-deadline.md), when a room's viewers run dry, orders a mixer's cutting and packing.
 - [A storm of takeovers](a-storm-of-takeovers.md): seven things between 2,000 rooms and their new mixer.
 - [Layouts](layouts.md) are rendered once in the mixer and painted in the codec, and timed messages are committed with the parts.

@@ -7,7 +7,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 | role | open | limits | closed |
 |---|---|---|---|
 | [Relay](#relay) | 13 | 6 | 127 |
-| [Mixer](#mixer) | 5 | 1 | 67 |
+| [Mixer](#mixer) | 4 | 1 | 68 |
 | [Control](#control) | 9 | 1 | 149 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
 | [Store](#store) | 0 | 2 | 79 |
@@ -178,7 +178,6 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 **Open**
 
 - [A feed that has fallen far behind takes as long again to be live (open)](a-feed-far-behind-is-slow-to-be-live.md)
-- [A mixer grows for as long as a full disk holds its feeds](a-full-disk-makes-a-mixer-grow.md)
 - [Video whose every slice has the marker bit never reaches the feed](a-marker-on-each-slice-freezes-video.md)
 - [A second device's speech was dated by the first one's clock](a-second-device-was-dated-by-the-first.md)
 - [Video whose SPS ends early never reaches the feed](a-short-sps-loses-the-video.md)
@@ -203,6 +202,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A feed that was over 7 s behind skipped time whose packets its mixer held](a-feed-skipped-what-its-mixer-held.md)
 - [A feed waited for relays that had nothing](a-feed-waited-for-relays-that-had-nothing.md)
 - [A frame that was repaired after the next keyframe did not decode in its track](a-frame-repaired-after-a-keyframe-did-not-decode.md)
+- [A mixer grows for as long as a full disk holds its feeds](a-full-disk-makes-a-mixer-grow.md)
 - [A GIF lost its canvas, and an image without pixels divided by zero](a-gif-lost-its-canvas.md)
 - [A guest's toggling erased another guest from the recording](a-guests-toggling-erased-another.md)
 - [An exit that the mixer heard of late left a gap in the recording](a-late-exit-left-a-gap.md)

@@ -6,8 +6,15 @@
 
 **Cause.** A room stops cutting when its window of parts is full, but stays subscribed to live packets, and only a cut lets go of them.
 
-**Not fixed, and not yet tried.** Close a held room's subscriptions, since the relays' logs have its packets.
+**Fix.** A room that is over 47 s behind already stopped relying on what it held: at its next news it replaced its live subscriptions by a replay, which a relay sends only 8 s ahead of the room's next part.
+But a held room gets no news. Each round now looks for such rooms, so the replay is asked for at 47 s, and not when the hold ends.
 
-**Test.** `TestARoomWhoseFeedIsHeldStopsGrowing`, which is expected to fail.
+We did not simply close the subscriptions, since they also tell the relays how far the commits have got. Nor did we stop earlier than 47 s: up to then the mixer's copy gives the feed even where the relays' disks are full too.
+
+**Cost.** If the relays have to drop packets in a longer hold, the mixer no longer has a copy of those for the speakers' tracks.
+
+**Left.** A room is not covered while it composes refused parts again, since it must then keep their input. If its window fills before it has composed them all, it still grows as before. That takes a spool that has filled within 7 s, and then a kick or a mute.
+
+**Test.** `TestARoomWhoseFeedIsHeldLeavesItsPacketsWithTheRelays`. It replaces a test that fed packets to a room by hand, and so could not see a subscription end.
 
 **Role.** Mixer.
