@@ -12,7 +12,7 @@ But a held room gets no news. Each round now looks for such rooms, so the replay
 We did not simply close the subscriptions, since they also tell the relays how far the commits have got. Nor did we stop earlier than 47 s: up to then the mixer's copy gives the feed even where the relays' disks are full too.
 
 **Runs.** Six standard rooms of six shared one disk, which was filled and then freed. These are the mixer's further resident megabytes for each room.
-After a hold of 150 s, `kept` and `saved` held with both builds, and the feeds missed no frame. The new build also [touches its heap](../mixer-headroom.md) up to the collector's goal, so it gets to each size sooner.
+`kept` and `saved` held in all three runs, after holds of 150, 150 and 240 s, and the feeds missed no frame. The new build also [touches its heap](../mixer-headroom.md) up to the collector's goal, so it gets to each size sooner.
 
 | held for, s | 30 | 60 | 90 | 120 | 150 | 180 | 210 |
 |---|---|---|---|---|---|---|---|

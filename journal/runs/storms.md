@@ -194,6 +194,87 @@ The host stole up to 16% of the cores in a second. All four runs broke `capacity
 **The aim of 2 s between announcements and no stall is missed,** by 0.4 to 0.9 s. At the relay's death the gap was 1.8 s, and nobody stalled.
 These runs were not traced, so they do not say which change gave what, nor whether the cutting is the tail at this size too. We did not note their memory.
 
+## Where the time goes at full size
+
+These ran on a virtual EPYC of 32 cores, with the nodes' disks in memory. The builds also noted each step of each room, and all but the first run were stopped 5 s after the mixer's death, so they have no verdict.
+Times are in milliseconds after control's verdict, which came 0.3 to 0.4 s after the process had gone. Each cell has the median room, 90% and the last.
+
+| | the limit | 66d3c436, seed 31003 | with a resident heap, seed 31002 | [with headroom](../mixer-headroom.md), seed 31024 |
+|---|---|---|---|---|
+| placed | 80 | 105, 144, 218 | 77, 134, 173 | 141, 247, 252 |
+| claimed | 170 | 385, 456, 498 | 245, 348, 388 | 366, 567, 568 |
+| replay sent | | 443, 619, 722 | 274, 382, 454 | |
+| replay delivered | 200 | 683, 1,072, **1,404** | 369, 487, 709 | 448, 717, 825 |
+| cut | 480 | 758, 1,099, 1,410 | 389, 564, 719 | 470, 757, 887 |
+| packed | | 800, 1,223, 1,486 | 404, 647, 743 | |
+| saved | | 880, 1,364, 1,520 | 458, 709, 810 | |
+| committed | 530 | 1,053, 1,464, 1,545 | 574, 751, 858 | 761, 947, 1,108 |
+| announced | 570 | 1,467, 1,790, 2,278 | 761, 877, 1,055 | 943, 1,123, 1,286 |
+| between announcements | 1,500 | 2,024, 2,419, 2,838 | 1,314, 1,572, 1,842 | 1,558, 1,880, 2,205 |
+
+The limit is for the last room, and is calculated. It allows a placement and a claim about as long as the quickest rooms took, and then has 2,000 first parts of 1.4 ms on the ten cores that the other processes leave. The last announcement before the death is up to 0.9 s before the verdict.
+
+| cores, from 0.5 to 1 s | mixers (in the kernel) | relays | control | edges | stores | the lab | idle | stolen |
+|---|---|---|---|---|---|---|---|---|
+| 31003 | 9.2 (3.2) | 8.1 | 1.0 | 0.9 | 0.4 | 7.7 | 2.1 | 3.1 |
+| 31002 | 5.6 (0.0) | 8.5 | 1.2 | 2.4 | 0.9 | 9.0 | 4.5 | 1.0 |
+| 31024 | 7.3 (0.1) | 8.3 | 1.9 | 1.3 | 0.9 | 8.0 | 2.7 | 1.4 |
+
+**The largest gap was between a replay's sending and its delivery,** and its cause was the mixers' fresh memory. The relays and the cutters' queue were not the tail.
+
+These are all the traced runs. The host's steal moves the gap more than any change does, so only runs with like steal compare. The stolen cores are those from 0.5 to 1 s.
+
+| build | seed | stolen cores | replay sent to delivered: median, 90% | committed to announced: median | longest gap |
+|---|---|---|---|---|---|
+| 66d3c436, the whole scenario, with a profile | 31001 | 2.7 | 238, 535 | 180 | 2,903 |
+| 66d3c436 | 31003 | 3.1 | 208, 455 | 359 | 2,838 |
+| | 31012 | 5.3 | 324, 1,326 | 536 | over 4,224 |
+| | 31014 | 6.2 | 194, 650 | 243 | 3,254 |
+| a resident heap of 1.6 GB | 31002 | 1.0 | 56, 173 | 132 | 1,842 |
+| that, and each planner writes its share at once | 31004 | 12.6 | 343, 806 | 333 | over 4,714 |
+| both, and at most five cutters | 31005 | 9.3 | 567, 1,075 | 117 | 4,746 |
+| both, and no second part within 450 ms while any room awaits its first | 31006 | 6.9 | 139, 368 | 492 | 3,476 |
+| headroom | 31024 | 1.4 | 86, 186 | 134 | 2,205 |
+| | 31013 | 2.4 | 66, 319 | 156 | 2,649 |
+| | 31011 | 3.5 | 86, 254 | 476 | 3,392 |
+| with a profile | 31015 | 4.4 | 92, 297 | 636 | 4,694 |
+| | 31022 | 8.6 | 472, 1,129 | 560 | over 5,111 |
+| headroom, with control, stores and edges at nice -5 | 31025 | 1.8 | 68, 173 | 76 | 2,123 |
+| | 31023 | 4.6 | 326, 704 | 73 | 2,722 |
+| | 31021 | 6.0 | 110, 545 | 106 | 3,181 |
+
+Seed 31001 was invalid, and broke no clause that is never excused. It broke `capacity`, `seat_order`, `live`, `hold` and `speaker_delay` from the ramp's end on, when the host stole up to 39%.
+
+Only the headroom was kept.
+
+- **Writing a planner's share at once** showed no gain. Each of its transactions took as long as the seven had taken in turn.
+- **Five cutters** could not carry 2,000 rooms under that steal. The mixer was 7 s behind before it died.
+- **Holding second parts back** saved a third of the cuts before the last first part, but so did the resident heap alone.
+- **The mixers' priority for the other roles** shortened the way from commit to announcement in all three runs, and seems to be worth 0.5 s on a busy host. We had no time to test what a flood of requests then does to a mixer on the same cores.
+
+### Headroom against 66d3c436
+
+The whole of `storm.yaml` ran on another such machine, with the builds in turn and no trace. The gaps and stalls are in milliseconds.
+
+| seed | build | verdict | most steal | the mixer's death: gap, stall | the relay's | servers' cores | mixers' MB | datagrams shed |
+|---|---|---|---|---|---|---|---|---|
+| 79104 to 79106 | 66d3c436 | all three passed | | 2,436, 279; 2,522, 393; 2,111, 0 | 1,836, 0; 2,117, 24; 1,927, 0 | 14.03 to 14.16 | | 0, 181, 0 |
+| 79107 | 66d3c436 | invalid | 19% | 3,910, 1,300 | 2,556, 0 | 15.92 | 3,600 | 26,816 |
+| 79107 | headroom | invalid | 26% | 3,115, 1,223 | 2,042, 0 | 15.00 | 4,537 | 3,215 |
+| 79108 | 66d3c436 | passed | 0% | 2,686, 470 | 1,842, 0 | 14.16 | 3,224 | 0 |
+| 79108 | headroom | passed | 0% | **1,872, 0** | 1,854, 0 | 13.66 | 4,521 | 163 |
+| 79109 | 66d3c436 | passed | 0% | 2,550, 382 | 1,926, 0 | 13.91 | 3,321 | 0 |
+| 79109 | headroom | passed | 0% | **2,069, 0** | 1,813, 0 | 13.85 | 4,526 | 0 |
+
+So on a quiet host no player stalls any more, for 1.25 GB more in the mixers. **Three valid passes of three are not shown,** and one of the two shed some video.
+**Both invalid runs broke `kept`,** 2 times with 66d3c436 and 105 times with headroom. The examples are video, and the relays had [shed some](../bugs/shed-video-is-in-no-track.md) in both runs. We did not trace them.
+
+### What stands in the way
+
+The machine is full. A takeover needs about ten cores for a second, and the lab and the relays leave about as many. With three or more stolen, control, the stores and the edges wait for a core at each step:
+a timer of 20 ms came 6 to 9 ms late at 90% in a calm run, and 12 to 23 ms late with three cores stolen. A claim is six to eight such exchanges in a row, and an announcement at least three.
+An edge's read of the ledger then takes 45 to 170 ms at the median, though control uses under three cores. Their profiles show no costly function. So the next gain is in fewer exchanges, or in those roles' priority.
+
 ## Deaths beside starved survivors
 
 200 thin rooms of six are on one of two relays and one of two mixers, each of one core. The other two lose 80% of their cores from 3 to 48 s. The rooms' mixer dies at 5 s, and their relay at 30 s.
