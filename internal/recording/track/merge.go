@@ -116,16 +116,22 @@ func (q *queue) groupEnd() (end clock.Time) {
 func (q *queue) continues() bool { return len(q.packets) > 0 && !q.packets[0].Key }
 
 // endsSoonAfter reports whether the sound of q, which may be nil, runs on unbroken, but for under a second beyond another queue's next.
+// It reports false if the other's sound lasts for less than audioLate. That is too short to shuffle any words, and must keep its place.
 func (q *queue) endsSoonAfter(other *queue) bool {
 	if q == nil || q == other || len(other.packets) == 0 || other.Codec.Kind() != media.Audio {
 		return false
 	}
-	last := q.playedAt
+	return q.breaksOff(q.playedAt, other.at().Add(time.Second)) && !other.breaksOff(other.at(), other.at().Add(audioLate))
+}
+
+// breaksOff reports whether the queue's sound follows on from a packet that was captured at last, and breaks off before a limit.
+// One missing packet is no break.
+func (q *queue) breaksOff(last, limit clock.Time) bool {
 	for i, p := range q.packets {
 		if p.Capture.Sub(last) > 2*(Frame{Codec: p.Codec, Data: p.Payload}).Duration()+audioEarly {
 			return i > 0
 		}
-		if last = p.Capture; last.Sub(other.at()) >= time.Second {
+		if last = p.Capture; last >= limit {
 			return false
 		}
 	}

@@ -221,6 +221,29 @@ func TestSoundStaysInOrderThoughTheOtherRelayDatesItEarlier(t *testing.T) {
 	}
 }
 
+// The track has the 0.8 s that a stall kept out of the mix. One packet of those came by the other relay.
+func TestALonePacketFromTheOtherRelayKeepsItsPlace(t *testing.T) {
+	for _, c := range []struct {
+		what string
+		lone int
+		late time.Duration // by how much that relay has misdated it
+	}{{"a visit of one packet", 5, 0}, {"the last packet before a move", 0, 30 * time.Millisecond}} {
+		packets := slices.DeleteFunc(speak(1, time.Second, 800*time.Millisecond), func(p sent) bool { return p.Video })
+		packets[c.lone].stream, packets[c.lone].Capture = 2, packets[c.lone].Capture.Add(c.late)
+		s := newShow(t)
+		s.addPart(chunksOf(1, packets))
+		frames := parse(t, s.download("1-pcmu.mkv"))
+		if len(frames) != len(packets) {
+			t.Errorf("with %s, the file has %d of %d packets", c.what, len(frames), len(packets))
+		}
+		for _, f := range frames {
+			if stamp := stampOf(t, f); (f.At - clock.Time(stamp.Captured).Sub(opening)).Abs() > 80*time.Millisecond {
+				t.Errorf("with %s, packet %d lies at %v", c.what, stamp.Index, f.At)
+			}
+		}
+	}
+}
+
 func TestAFrameThatLacksAPacketIsLeftOutAndThoseAfterItAreNot(t *testing.T) {
 	packets := slices.DeleteFunc(speak(1, 0, 3*time.Second), func(p sent) bool { return !p.Video })
 	second := slices.IndexFunc(packets, func(p sent) bool { return p.Key && p.Seq > 0 })
