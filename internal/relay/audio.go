@@ -62,6 +62,9 @@ func (s *audioSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (down
 		return now + p.Codec().Time(int64(int32(ticks-uint32(p.Codec().Ticks(now)))))
 	}
 	step := rtc.Seq(p.Seq+s.seqOffset) - s.newest
+	if p.Held && step <= 0 && s.from != from && s.from != nil && s.from.id.SameConnection(from.id) {
+		return downlink.Place{}, false // The listener has had it from backstage, before its relay heard that the speaker was on air.
+	}
 	ahead := s.from == from && step > 0 && (s.skipping || onClock(s.place(p).Time).Sub(now) > maxLead)
 	if ahead && s.until.Sub(now) > maxLead/2 {
 		s.skipping = true

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -136,27 +135,32 @@ func TestNoSendersClockGetsSpeechAfterAnUnheardUnmuteDropped(t *testing.T) {
 // The host hears the guest as backstage media until the news comes, and the relay then releases the same packets as on air.
 func TestAListenerHearsNothingTwiceWhenItsRelayHearsLateOfAGuestOnStage(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "Listeners hear a moment of speech twice if their relay hears late that a speaker is on stage")
-	c, guests := start(t, clean, clean)
-	c.clockError = clockMargin
-	host, g := guests[0], guests[1]
-	c.change(room.Backstage, g.id)
-	c.run(2 * time.Second)
-	seats := c.writeUnheard(room.Change{Op: room.OnStage, Speaker: g.id, By: room.Host}, c.now)
-	c.run(2 * time.Second)
-	c.seats = seats
-	c.announce()
-	c.run(time.Second)
-	heard, twice := map[uint32]bool{}, 0
-	for _, slot := range host.ends[primary].got {
-		for _, p := range slot {
-			if tag := readFrameTag(p.Payload); tag.Speaker == g.id && !tag.Video {
-				if heard[tag.Frame] {
-					twice++
+	for relay, name := range relayNames {
+		c, guests := start(t, clean, clean)
+		c.clockError = clockMargin
+		host, g := guests[0], guests[1]
+		host.move(relay)
+		c.change(room.Backstage, g.id)
+		c.run(2 * time.Second)
+		staged := c.now
+		seats := c.writeUnheard(room.Change{Op: room.OnStage, Speaker: g.id, By: room.Host}, staged)
+		c.run(2 * time.Second)
+		c.seats = seats
+		c.announce()
+		c.run(time.Second)
+		heard, twice := map[uint32]bool{}, 0
+		for _, slot := range host.ends[relay].got {
+			for _, p := range slot {
+				if tag := readFrameTag(p.Payload); tag.Speaker == g.id && !tag.Video {
+					if heard[tag.Frame] {
+						twice++
+					}
+					heard[tag.Frame] = true
 				}
-				heard[tag.Frame] = true
 			}
 		}
+		if share := host.share(g, false, staged, c.now.Add(-200*ms), 400*ms); twice > 0 || share < 1 {
+			t.Errorf("at the %s, the host hears %.3f of the speech, and %d packets twice", name, share, twice)
+		}
 	}
-	bug.Measure("the seconds of speech that are heard twice", (time.Duration(twice) * 20 * ms).Seconds(), 0, heldAudio.Seconds())
 }

@@ -63,6 +63,9 @@ func SerialOf(client string, count uint64) uint64 {
 // Only a [SenderClock] proves that they are.
 func (s Stream) SameClient(t Stream) bool { return (s^t)%(1<<serialBits)>>countBits == 0 }
 
+// SameConnection reports whether two streams of a speaker are from one connection, and so share their sequence numbers.
+func (s Stream) SameConnection(t Stream) bool { return (s^t)%(1<<serialBits) == 0 }
+
 // Within reports whether the stream began with the join or unmute at version since. A relay that has missed
 // a mute goes on with the old stream, and this keeps that out of the feed after the unmute, whatever any clock says.
 func (s Stream) Within(since uint64) bool { return s == NewStream(since, uint64(s)) }
