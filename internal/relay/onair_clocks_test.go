@@ -204,3 +204,56 @@ func TestAPauseInAVisitThatBeginsInAStallDatesNoMutedSpeechAfterTheUnmute(t *tes
 	leaked := time.Duration(s.speechInTrack(muted.Add(ms), unmuted)) * 20 * ms
 	bug.Measure("seconds of muted speech in the track", leaked.Seconds(), 0, pause.Seconds())
 }
+
+// The pause makes the forward date too early, and the reports claim too little for the last probe to refute them.
+func TestReportsThatAreALittleAheadAfterAPauseDateNoMutedSpeechBeforeTheMute(t *testing.T) {
+	t.Parallel()
+	for _, phase := range []time.Duration{0, 300 * ms, 600 * ms} {
+		s := calmShow(t, 0)
+		s.guest.silent = true
+		s.guest.stall(2 * time.Second) // That hides the pause from the relay.
+		s.play(2 * time.Second)
+		s.guest.silent, s.guest.ahead[rtc.Audio] = false, -2*time.Second
+		s.play(5*time.Second + phase)
+		s.revoke(room.Mute)
+		for i := range time.Duration(100) {
+			s.after(i*20*ms, func() { s.guest.reportBothKindsAhead(500 * ms) })
+		}
+		s.play(8 * time.Second)
+		s.end()
+	}
+}
+
+// The sender's FEC overtakes its queue. The frames that it rebuilds would leave a silence behind them, which a short mute would explain.
+func TestFECThatOvertakesAQueueInItsSenderDoesNotHideThatQueue(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{0, 5, 10, 15} {
+		s := calmShow(t, seed)
+		s.repairByAllMeans()
+		s.delay, s.drainAt = 600*ms, room.Never
+		for _, mute := range []time.Duration{600 * ms, 700 * ms, 500 * ms, 3 * time.Second} {
+			s.play(2 * time.Second)
+			s.revoke(room.Mute)
+			s.play(mute)
+			s.unmute()
+		}
+		s.play(2 * time.Second)
+		s.drainAt, s.drain = 0, 3*ms
+		s.play(8 * time.Second)
+		s.end()
+	}
+}
+
+// The queue begins with a silence of over 3 s, so the relay takes it for a pause. It has only begun to drain when the verdicts are due.
+func TestSpeechBehindAnUnseenQueueThatDrainsSlowlyIsSaved(t *testing.T) {
+	t.Parallel()
+	s := calmShow(t, 3)
+	s.delay, s.drainAt = 4*time.Second, room.Never
+	s.play(12 * time.Second)
+	s.revoke(room.Mute)
+	s.drainAt, s.drain = s.now, ms/10
+	s.play(12 * time.Second)
+	s.drain = 3 * ms
+	s.play(8 * time.Second)
+	s.end()
+}

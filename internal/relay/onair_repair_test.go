@@ -229,3 +229,77 @@ func TestSpeechThatIsResentAtAFirstVisitAfterAMuteIsInItsTrack(t *testing.T) {
 	}
 	bug.Measure("seconds of speech that are only in the quarantine", withheld.Seconds(), 0, dark.Seconds())
 }
+
+// This is the twin of the show above. The standby sees the same silence at the primary, and then the same gap before its first packet.
+func TestAVisitThatWasLostWholeUnderAMuteStaysOffAirWhenItIsResent(t *testing.T) {
+	t.Parallel()
+	const dark = 500 * ms
+	s := calmShow(t, 1)
+	s.revoke(room.Mute)
+	muted := s.now
+	s.play(500 * ms)
+	s.guest.up.loss = 1
+	s.move()
+	s.play(dark)
+	s.move()
+	s.guest.up.loss = 0
+	s.play(time.Second)
+	unmuted := s.unmute()
+	s.play(5 * time.Second)
+	s.guest.up.loss = 1
+	s.play(dark)
+	s.relays[primary].ends[s.guest.active.addr] = nil // The guest leaves because that path is dead, so the primary gets no repairs.
+	s.move()
+	s.guest.up.loss = 0
+	s.play(5 * time.Second)
+	s.end()
+	for id := range s.delivered {
+		if at := s.guest.captured[id.frameID]; !id.video && at.Sub(muted) > dark && unmuted.Sub(at) > time.Second {
+			return
+		}
+	}
+	t.Error("the standby has not fetched the lost visit, so the show proves nothing")
+}
+
+// The standby guessed at a lost tail as the muted guest left it. Its check at the unmute came too soon to rule out an answer to that guess.
+func TestTheFirstPacketOfAReturnAfterAnUnmuteIsInItsTrack(t *testing.T) {
+	t.Parallel()
+	for _, untilUnmute := range []time.Duration{500 * ms, 700 * ms, 900 * ms} {
+		s := calmShow(t, 1)
+		s.revoke(room.Mute)
+		s.move()
+		s.play(2 * time.Second)
+		s.move()
+		s.play(untilUnmute)
+		s.unmute()
+		s.play(6 * time.Second)
+		returned := s.now
+		s.move()
+		s.play(5 * time.Second)
+		s.end()
+		if in, out := s.tracked(returned.Add(ms), returned.Add(time.Second)); out > 0 {
+			t.Errorf("with an unmute %v after the visit, the track lacks %d of the return's first %d frames", untilUnmute, out, in+out)
+		}
+	}
+}
+
+// No round trip ends within the spurt, and no later speech dates it.
+func TestAShortLastTalkSpurtUnderAMuteIsNotStored(t *testing.T) {
+	t.Parallel()
+	s := calmShow(t, 0)
+	s.guest.silent, s.guest.deaf = true, true
+	s.play(time.Second)
+	s.revoke(room.Mute)
+	s.play(1400 * ms)
+	spoke := s.now
+	s.guest.silent = false
+	s.play(360 * ms)
+	s.guest.silent = true
+	s.play(5 * time.Second)
+	s.end()
+	for id := range s.inQuarantine {
+		if at := s.guest.captured[id]; id.speaker == s.guest.id && at >= spoke {
+			t.Fatalf("the quarantine has a frame from %v into the spurt", at.Sub(spoke))
+		}
+	}
+}

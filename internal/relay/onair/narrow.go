@@ -98,9 +98,9 @@ func (s *settlement) asNarrowAsItGets(e *entry) bool {
 }
 
 // earliest returns the lower bound by which a packet is judged. A backlog inside the sender lowers only the packet's upper bound, so the
-// lower bound is kept at least one transit before that.
+// lower bound is kept at least one transit before the packet's oldest date.
 func (s *settlement) earliest(e *entry) clock.Time {
-	earliest := min(e.earliest, e.claimed.Add(-s.Transit)).Add(-SenderLag)
+	earliest := min(e.earliest, e.oldest().Add(-s.Transit)).Add(-SenderLag)
 	if e.forwardedFrom <= e.claimed {
 		earliest = max(earliest, e.forwardedFrom)
 	}

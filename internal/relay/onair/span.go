@@ -46,6 +46,15 @@ func (s *span) claim(latest clock.Time) {
 	}
 }
 
+// oldest returns the earliest date that either witness gives the packet. A claim that contradicts the relay's evidence shows a queue inside
+// the sender. That queue may not have drained yet, so only the forward date says how long it is.
+func (s *span) oldest() clock.Time {
+	if queued := s.disputed || s.claimed < s.probed.Add(-SenderLag); queued && s.unqueued != 0 {
+		return min(s.claimed, s.unqueued)
+	}
+	return s.claimed
+}
+
 // drain applies an upper bound from the arrivals of an unbroken run of media. Only such a run can show a backlog inside the sender.
 func (s *span) drain(latest clock.Time) {
 	s.drained = min(s.drained, latest)
