@@ -8,7 +8,7 @@
 |---|---|
 | A relay with under a tenth of its CPU loses speech | [Shedding at once, and reading before sending,](falling-behind.md) ended the loss at 90% of a core stolen, and not at 95%. |
 | Timestamps that fall behind and catch up leak | [Two witnesses](two-witnesses.md) ended every other leak by a sender's clock that had been shown. This one is the twin of an honest backlog. |
-| Speech that is resent at a first visit to a relay stays in the quarantine | The rule that dates a repair by its predecessor brought this in. We kept the rule, since it closes two leaks. |
+| Speech that is resent at a first visit to a relay stays in the quarantine | The rule that dates a repair by its predecessor brought this in. To date it by the other relay's last packet [ended it, and leaked](two-witnesses.md#what-it-costs). A safe fix needs a new message between relays. |
 | A relay that dies just after missing an unmute loses up to 3 s | Saving that speech at once would put the start of every mute on disk. |
 | The webhook's last second of events is lost with the ledger | [Events are saved twice a second,](bugs/a-recovery-lost-what-only-the-ledger-had.md) and no change waits for that. |
 

@@ -55,6 +55,7 @@ A packet counts as a repair if it was overtaken, rebuilt from RED or FEC, or NAC
 - Muted speech whose sender disputes its date goes to the quarantine, for as far as the claim reaches.
 - Speech that is resent at a speaker's first visit to a relay has no packet before it. If the speaker was ever off air, it goes to the quarantine, where it used to reach the track. An independent test found that, 0.9 s in each of 8 rooms.
   To trust it once the other relay has forwarded the speaker would let out an earlier visit that was lost whole under the mute. A mend needs the other relay to say that the speaker was with it throughout the mute.
+  We tried dating such a repair from the last packet at the other relay. That put all of it in the track, and also 0.5 s of muted speech in `TestAVisitThatWasLostWholeUnderAMuteStaysOffAirWhenItIsResent`. A speaker mostly moves because the old path is dead, so its lost tail leaves just the same gap.
 - A waiting packet takes 48 bytes more. One case of `BenchmarkLoop` (stock, 5% loss, load 0.6) took 6.2, 5.8 and 4.3 µs a packet before the first form of this change, and 6.5, 5.8 and 4.5 µs with it, side by side on a busy machine.
 
 ## What is left
@@ -65,6 +66,8 @@ These are the same on the wire as honest speech. [The limits](../docs/limits.md#
 - **Timestamps that have stood still, and later jump or run fast,** are a queue inside the sender that drains. The error is at most the time for which they stood, and never over 30 s.
 
 ## The random shows
+
+This is how they stood at first. [A later search](bugs/random-shows-misdated-media.md) traced these failures, fixed four causes, and found a higher rate on fresh seeds.
 
 `go test ./internal/relay -run NoSendersClock -shows 6400` plays 800 shows of each of six kinds of sender. They leave out most jumps and false reports that would meet the two cases above. Before this change, 36 of 120 such shows failed. Five of the 4,800 still do.
 

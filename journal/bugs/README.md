@@ -6,7 +6,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 | role | open | limits | closed |
 |---|---|---|---|
-| [Relay](#relay) | 13 | 6 | 127 |
+| [Relay](#relay) | 14 | 6 | 131 |
 | [Mixer](#mixer) | 4 | 1 | 68 |
 | [Control](#control) | 9 | 1 | 149 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
@@ -30,6 +30,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [An overloaded relay lost speech, and nothing counted it](an-overloaded-relay-lost-speech.md)
 - [FFmpeg over WHIP freezes on a lossy link if it sends few packets](ffmpeg-is-sent-more-than-it-reads.md)
 - [Firefox put a picture from under a mute in the recording](firefox-recorded-a-picture-from-under-a-mute.md)
+- [About one random show in 500 misdates media across a mute](random-shows-misdated-media.md)
 - [Trials of video cut a narrow listener's audio](trials-of-video-cut-a-listeners-audio.md)
 - [A packet lay late, and a picture was quarantined, on a host that stole its cores](two-misplacements-on-a-host-that-stole.md)
 - [Packets that awaited their verdict died with their relay](waiting-packets-died-with-their-relay.md)
@@ -70,8 +71,10 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A kick before a connection's first check filled the quarantine](a-kick-before-the-first-check-filled-the-quarantine.md)
 - [A relay retransmitted a speaker over 1 s after their kick](a-kicked-speaker-was-retransmitted.md)
 - [A sender that lagged just after a move lost speech then, and at each unmute](a-lagging-sender-lost-speech-after-a-move.md)
+- [A short last talk spurt under a mute was saved in the quarantine](a-last-muted-spurt-was-quarantined.md)
 - [A late repair passed for a duplicate](a-late-repair-passed-for-a-duplicate.md)
 - [A link's queue counted twice at an unmute](a-links-queue-counted-twice-at-an-unmute.md)
+- [Listeners heard a moment of speech twice if their relay heard late of `on_stage`](a-listener-heard-backstage-speech-twice.md)
 - [Each change of relay put undecodable pictures in a simulcast speaker's track](a-move-garbled-a-simulcast-track.md)
 - [A change of relay let a lagging sender's mute out](a-move-let-a-lagging-senders-mute-out.md)
 - [A muted talk spurt was quarantined when a report was lost](a-muted-spurt-was-quarantined-when-a-report-was-lost.md)
@@ -90,6 +93,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A retransmission was dated by a report from after a slip](a-repair-was-dated-by-a-later-report.md)
 - [An encoder that was replaced through another edge came back](a-replaced-encoder-came-back.md)
 - [A retransmission of muted speech passed for the speaker's return](a-retransmission-passed-for-a-return.md)
+- [The first packet of a return counted as a repair, and stayed in the quarantine](a-returns-first-packet-counted-as-a-repair.md)
 - [A reused key answered for another offer, or another session](a-reused-key-answered-for-another-offer.md)
 - [A relay that got a room back dropped a stalled link's speech](a-room-that-came-back-lost-a-backlog.md)
 - [A room's end made speakers move, and muted frames reached the quarantine](a-rooms-end-made-speakers-move.md)
@@ -105,6 +109,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A stall of a link let muted speech out](a-stall-let-muted-speech-out.md)
 - [A stall made the relay reuse an SRTP nonce](a-stall-made-the-relay-reuse-a-nonce.md)
 - [A stalled link's backlog was policed away](a-stalled-links-backlog-was-policed-away.md)
+- [A return within a stall was taken for prompt, and its video stayed in the quarantine](a-stalled-return-was-taken-for-prompt.md)
 - [A standby discarded a dead primary's last packets](a-standby-discarded-a-dead-primarys-last-packets.md)
 - [A standby vouched for speech that only the primary had](a-standby-vouched-for-what-it-lacked.md)
 - [A starved sender's report backdated muted speech](a-starved-senders-report-backdated-muted-speech.md)
