@@ -29,5 +29,7 @@ The prototype promoted in some rooms and not in others, and we first meant to mo
 - A packet is judged once, when it is saved. Nothing reads the saved quarantine again.
 - A packet has no lower bound after its relay's restart, or in an interim record, so it stays in the quarantine.
 - A room without a quarantine drops these packets at the relay.
-- **An independent test found one group of pictures twice in a track,** one copy 0.9 to 4 s late, after a rehearsal had gone live in a cut of 40 s. It showed in 5 of 7 rooms, and in three runs of ours. Nothing was lost or leaked. It is the group that spans the seam between the promoted packets and those that the relay released. In two logged runs, the track's reader was given that group's packets once each, or as copies that it merges, with the right dates and under one stream. So the second copy seems to arise after the merge. We did not find where.
-- In one of those runs, 1.2 s of video before that seam stayed in the quarantine. The next two runs promoted all of theirs, and that was not traced either.
+- **An independent test found one group of pictures twice in a track,** one copy 0.9 to 4 s late, after a rehearsal had gone live in a cut of 40 s. It showed in 5 of 7 rooms, and in three runs of ours. **That copy is preroll, and is not shown.**
+  Such a feed begins late, so the earlier media has [a file of its own](bugs/a-skip-put-a-track-out-of-step.md). The main file then opens with the pictures back to their keyframe, marked as invisible, and the test's reader ignores that mark.
+  We first looked for a second copy among the promoted packets, and found none. A run that logged each frame as it was written had 11 to 28 pictures of preroll in each of six main files, and no picture twice in any file. `TestAGroupOfPicturesThatSpansTheStartOfTheFeedIsShownOnce` holds that.
+- In one of our first three runs, 1.2 s of video before the released packets stayed in the quarantine. The next two runs promoted all of theirs, and that was not traced either.

@@ -12,6 +12,10 @@ So the first frame of the next stalled visit counted as prompt. No upper bound c
 **What failed.** The first form lacked that second rule, and `tunnels.yaml` still failed on 5 seeds of 5. One backlog had gained what the next stall lost, so the time between their first frames was steady. Our test had two stalls of different lengths.
 Another form set the lag to the frame's lateness by its own bounds. We did not take it, since an exact report that is ahead lowers those bounds, and no report may move the lag.
 
+**Runs.** With both fixes, and the first form of the other's, `tunnels.yaml` passed on seeds 7202, 7206 and 7209, and `stalls.yaml` on 7109. Three of those had failed before. The host stole at most 18 to 35% of a server's cores.
+With the other's final form, four more runs met a host that stole 63 to 74%. `tunnels.yaml` failed many promises on 7210 and 7211, where the lab itself lagged 0.3 and 0.5 s. `stalls.yaml` failed on 7118, and was invalid on 7119.
+They had four breaches of `kept`, each of one to four audio packets that were only in the quarantine, and none of video. Those were not traced.
+
 **Cost.** After a silence, a lag that is not yet known stays unknown for one or two seconds more.
 
 **Test.** `TestTheFirstFrameOfAStalledReturnIsNotTakenToHaveMetNoQueue` and `TestASecondVisitWithinAStallIsNotTakenForPrompt`.

@@ -30,6 +30,9 @@ A show draws its actions and its link's losses from one generator, so any new da
 We had to know whether the changes had caused any of those 17, which are 15 different failures. All 15 failed without the changes to the bounds and the lag. With the new checks sent and their answers ignored, 14 still failed, and the fourth fix mends the other.
 So the fixes removed their own causes, but **the search shows no fall in the rate.**
 
+The fourth fix first cut the chain of upper bounds at such a report, which kept 27 frames from their track in `TestABacklogThatARelayForwardsWhileItIsCutOffReachesItsTrack`. The packet after the report now carries the chain on.
+With its first form, one of the 4,664 usual shows that ran in the time allowed failed.
+
 ## What is left
 
 Most of the failures that we traced are a visit or a pause within a stall, with timestamps that stood still or jumped there. That is [a limit](../../docs/limits.md#timestamps-that-go-wrong-just-as-a-backlog-would-drain-can-date-muted-speech-on-air) if the sender has no reports. The worst let 1.3 s of muted speech reach the mixer. These could be mended:

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/trunk"
@@ -117,6 +118,25 @@ func TestVideoDecodesOnBothSidesOfASkip(t *testing.T) {
 				t.Errorf("in 1-%s%s FFmpeg shows\n%v\nwant\n%v", codec, c.file, got, want)
 			}
 		}
+	}
+}
+
+// A show went live in a long cut of its relays, so its feed begins amid a group of pictures. The promoted packets are saved last.
+func TestAGroupOfPicturesThatSpansTheStartOfTheFeedIsShownOnce(t *testing.T) {
+	s, packets := newShow(t), speak(1, -1500*time.Millisecond, 4*time.Second)
+	seam := slices.IndexFunc(packets, func(p sent) bool { return p.Capture >= opening })
+	s.addPart(chunksOf(1, packets[seam:]))
+	s.addPart(chunksOf(1, packets[:seam]))
+	var shown []uint32
+	for _, name := range []string{"1-pcmu-h264-skip0.mkv", "1-pcmu-h264.mkv"} {
+		for _, f := range parse(t, s.download(name)) {
+			if f.Codec == media.H264 {
+				shown = append(shown, stampOf(t, f).Index)
+			}
+		}
+	}
+	if len(shown) != 60 || !slices.IsSorted(shown) || len(slices.Compact(slices.Clone(shown))) != 60 {
+		t.Errorf("the two files show the pictures %v", shown)
 	}
 }
 
