@@ -269,6 +269,9 @@ The whole of `storm.yaml` ran on another such machine, with the builds in turn a
 So on a quiet host no player stalls any more, for 1.25 GB more in the mixers. **Three valid passes of three are not shown,** and one of the two shed some video.
 **Both invalid runs broke `kept`,** 2 times with 66d3c436 and 105 times with headroom. The examples are video, and the relays had [shed some](../bugs/shed-video-is-in-no-track.md) in both runs. We did not trace them.
 
+One more whole run with headroom, seed 31031, met a host that stole 4 to 15 cores from the start. It fell behind in the ramp, and was invalid. Announcements were up to 39 s apart, and the relays shed 190,000 datagrams.
+**It broke `kept` 7 times.** The five examples are video that was sent to a shedding relay a second after the other's death. `saved`, `numbers`, `content` and `absent` held.
+
 ### What stands in the way
 
 The machine is full. A takeover needs about ten cores for a second, and the lab and the relays leave about as many. With three or more stolen, control, the stores and the edges wait for a core at each step:
