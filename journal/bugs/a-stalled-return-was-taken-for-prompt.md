@@ -15,6 +15,7 @@ Another form set the lag to the frame's lateness by its own bounds. We did not t
 **Runs.** With both fixes, and the first form of the other's, `tunnels.yaml` passed on seeds 7202, 7206 and 7209, and `stalls.yaml` on 7109. Three of those had failed before. The host stole at most 18 to 35% of a server's cores.
 With the other's final form, four more runs met a host that stole 63 to 74%. `tunnels.yaml` failed many promises on 7210 and 7211, where the lab itself lagged 0.3 and 0.5 s. `stalls.yaml` failed on 7118, and was invalid on 7119.
 They had four breaches of `kept`, each of one to four audio packets that were only in the quarantine, and none of video. Those were not traced.
+The final build passed `tunnels.yaml` on 7212 and 7213, and `stalls.yaml` on 7120 and 7121, with 16 to 24% stolen.
 
 **Cost.** After a silence, a lag that is not yet known stays unknown for one or two seconds more.
 

@@ -26,8 +26,9 @@ A show draws its actions and its link's losses from one generator, so any new da
 | before | 5 | 10 |
 | the first three fixes in an earlier form, on the same shows | 3 | not run |
 | with those checks, and without the fourth fix | 3 | 14 |
+| with all of the fixes | 2 | 12 |
 
-We had to know whether the changes had caused any of those 17, which are 15 different failures. All 15 failed without the changes to the bounds and the lag. With the new checks sent and their answers ignored, 14 still failed, and the fourth fix mends the other.
+We had to know whether the changes had caused any of the 17 in the third row, which are 15 different failures. All 15 failed without the changes to the bounds and the lag. With the new checks sent and their answers ignored, 14 still failed, and the fourth fix mends the other.
 So the fixes removed their own causes, but **the search shows no fall in the rate.**
 
 The fourth fix first cut the chain of upper bounds at such a report, which kept 27 frames from their track in `TestABacklogThatARelayForwardsWhileItIsCutOffReachesItsTrack`. The packet after the report now carries the chain on.
@@ -35,7 +36,7 @@ With its first form, one of the 4,664 usual shows that ran in the time allowed f
 
 ## What is left
 
-Most of the failures that we traced are a visit or a pause within a stall, with timestamps that stood still or jumped there. That is [a limit](../../docs/limits.md#timestamps-that-go-wrong-just-as-a-backlog-would-drain-can-date-muted-speech-on-air) if the sender has no reports. The worst let 1.3 s of muted speech reach the mixer. These could be mended:
+Most of the failures that we traced are a visit or a pause within a stall, with timestamps that stood still or jumped there. That is [a limit](../../docs/limits.md#timestamps-that-go-wrong-just-as-a-backlog-would-drain-can-date-muted-speech-on-air) if the sender has no reports. The worst let 1.3 s of muted speech reach the mixer. One needed no bad clock at all: a browser changed relay three times in one stall, and 0.3 s of its muted speech reached the track. These could be mended:
 
 - Jitter reorders a whole backlog in these shows, and a relay discards a report that later packets have overtaken. Such a report would often have shown the pause or the jump. To place it by its timestamp was not tried, since a jump back would then date later packets too early.
 - Twice a packet's upper bound fell to its own, seconds after it came, though its timestamps had stood still within the stall. We did not find by which rule.
