@@ -132,3 +132,77 @@ So 750 needs a wider cipher or fewer packets, and cheaper mixers as well.
 
 So a relay's live heap has not grown, and its larger resident size is [the touching](replay-share.md#touching-the-heap). The mixer, the edge and the store show 7 to 28% more, which we have not traced.
 We left `GOGC` alone. On a starved relay two seconds of the run took 0.1 more of the core, with steps of up to 79 ms, which we take for a collection. A lower `GOGC` would make those more frequent.
+
+## 66d3c436 and 8ceb9bea: after the fixes to the gate, the nonces and shedding
+
+**The question for the machine.** What does a room cost today in each role, and what is the largest gap from the limit? Eight cores cannot run `main.yaml`, so we used a virtual EPYC (Genoa) of 32 cores.
+The nodes' folders were in memory, since its disk could not hold a run, so **a sync cost nothing.** The host stole between 5% and 79% of a server's cores in a run's worst second. [Every run](runs/relay-after-the-fixes.md) is listed.
+
+`main.yaml` passed with its 400 rooms on both builds. The table is of 8ceb9bea (seed 7915), where the host stole at most 5%. The figure for 66d3c436 (seed 7903) is from an hour with up to 20%, so **most of the difference is the host's.**
+The mixers' limit is their fixed work in this run's profile. After both deaths:
+
+| role | live cores | mc a room, and on 66d3c436 | limit | times the limit | rooms at 100% | computing | sending and receiving | writing files | idle |
+|---|---|---|---|---|---|---|---|---|---|
+| mixers | 3 | 3.9, 3.9 | 2.7 | 1.45 | 770 | 50% | 2% | 0 | 48% |
+| relays | 6 | **7.8**, 8.6 | 1.6 | 4.9 | 770 | 32% | 19% | 1% | 48% |
+| control | 4, shared | 2.0, 2.2 | 0.3 | 6.6 | 760 for the three | 16% | 4% | under 1% | 47% for the three |
+| edges | the same | 2.0, 2.2 | 0.2 | 10 | | 9% | 11% | 0 | |
+| stores | the same | 1.3, 1.8 | 0.5 | 2.6 | | 8% | 2% | 3% | |
+| **servers** | 13 | **17.0**, 18.7 | **5.3** | **3.2** | | | | | |
+| the lab | 16 | 13.4, 13.8 | 2.4 | 5.6 | 1,200 | | | | |
+
+| phase: the median node, and the busiest | mixers, of 1 | relays, of 2 | control | the shared four, in all | threads that wait for those |
+|---|---|---|---|---|---|
+| the ramp's last 5 s | 0.39, 0.39 | 0.91, 0.92 | 0.45, 0.78 | 3.3 | 8 |
+| steady | 0.42, 0.42 | 0.85, 0.90 | 0.22, 0.38 | 2.2 | 3 |
+| a relay is dead | 0.40, 0.40 | 1.04, 1.05 | 0.21, 0.37 | 2.1 | 2.5 |
+| a mixer is dead too | 0.52, 0.52 | 1.04, 1.06 | 0.21, 0.37 | 2.1 | 2.4 |
+
+There is still no long tail among like nodes. Idle nodes wait for packets and ticks, and one control node has more work than the others in every phase, as the ledger's leader had before.
+
+| request, ms | median, p99 | on 66d3c436 |
+|---|---|---|
+| a speaker's video to another speaker | 161, 314 | 163, 316 |
+| opening a room | 27, 106 | 58, 216 |
+| a change of seats | 18, 72 | 23, 100 |
+| a viewer's first picture | 6, 30 | 8, 85 |
+| between announcements at the mixer's death, at most | 1,134 | 1,203 |
+
+**The largest gap is the relays',** at 6.2 of the 11.7 mc above the limit. They also bind first, because admission keeps them able to lose a quarter of their CPU after a death.
+
+### What the fixes cost, and what we took back
+
+Two relays of each build shared one cell, with no fault, under `perf` for 17 s. The builds changed places in the next run. Each relay's samples are divided by the packets that it forwarded.
+The unit is 1% of a relay of 66d3c436. The changes touch different functions, so each row has only its own functions' samples. Each pair of figures is two runs.
+
+| what 66d3c436 spent | our client | stock | change | saved: our client | stock |
+|---|---|---|---|---|---|
+| The nonce guard. Its ring of marks has left the cache by the next tick, and the missed store holds up those behind it. | 1.8 | 1.2 | The mark is prefetched before the packet is sealed. | 1.1, 1.2 | 0.4, 0.4 |
+| Dating repairs. Once a track had 64 gaps, each new one moved 5 KB. | 0.7 | not split out | The slice of gaps advances. | 0.4, 0.6 | 0.3, 0.3 |
+| Records of sent packets, which were built on the stack and copied, and checks for nil that read cold lines | 0.4 | 1.9 | They are written in place, and the hot fields come first. | 0.1, 0.1 | 1.0, 1.3 |
+| Noting a stock speaker's arrivals, and finding their feedback's listener | 0 | 1.0 | Both are prefetched. | 0 | 0.6, 0.7 |
+| Interim records of waiting packets | 0.4 | | none | | |
+| Asking the socket for its fill | 0.2 | | none | | |
+| The prefetching itself, which we cannot divide among the changes | 8.4 | 6.7 | | -0.4, -0.7 | -0.6, -0.5 |
+| **Everything outside the kernel and the cipher** | 48 | 41 | | **1.5, 2.2** | **2.1, 1.8** |
+
+So the fixes' own functions cost about 3% of a relay, and we took back about 2%. **The relays' whole CPU does not show that:** it fell by 0.4 and 3.3% with our client, and by 4.3 and 1.3% with stock clients. In a third stock run, of the final changes, it rose by 0.8%. The kernel's share alone varies by 2 points between relays.
+By the same method, 66d3c436 took 4% less than 8443550d with our client, and 3% less with stock clients, in one overloaded run each.
+
+| tried or weighed, and not kept | result |
+|---|---|
+| Prefetching the seat and the listener's first line for a retransmission | It was in the first four runs, and took 0.3 to 0.4 from two functions. We could not show that this was more than its prefetches cost. |
+| Prefetching only the round keys that GCM uses | 0.35 (calculated), and it would depend on the private layout of Go's cipher. Not built. |
+| Prefetching all the records of an export | The copy takes about 12 ns a line, and a prefetch about 10 (calculated). Not built. |
+| A stock tick of 40 ms in a full cell | About 5% [by the earlier figures](pace.md#what-it-saves), for 16 ms at p99 in all, and it is what a starved relay now saves. Not built. |
+| A higher booking | The cell that admitted 531 rooms was 0.70 busy after the death, which is [the most that survives a starve](what-a-full-relay-costs.md#how-full-may-a-relay-be). Not tried. |
+
+**What stands in the way.** Both aims are missed. These are the valid runs of 8ceb9bea, one of each, and they broke only the clause on refusals. Their relays were 0.68 and 0.69 busy after both deaths, where rooms alone should stop at 0.64. We did not starve them.
+
+| | admitted on this machine | a room takes, mc | the aim needs, at 0.64 of six cores | the kernel and AES-GCM alone |
+|---|---|---|---|---|
+| `main.yaml`, aiming at 650 | 519, with the first refusal at 454 | 7.8 | 5.9 | 52%, or 4.1 |
+| `stock.yaml`, aiming at 400 | 306, with the first refusal at 268 | 13.5 | 9.6 | 60%, or 8.1 |
+
+So all the rest would have to fall by half for our client, and by three quarters for stock clients. Its largest item is prefetching, at 7 to 9%, and then copying, at 3 to 4%. No other function of ours is over 1%.
+A quarter of a stock relay is the listeners' half of the kernel, which splits each batch and queues its datagrams, and which another machine would do.

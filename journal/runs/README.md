@@ -5,6 +5,7 @@ the host took of a server's cores in one second. A long hold in a run that passe
 
 [final.md](final.md) has the runs of the final build, 360373b4, and compares it with e6d77022 and the baseline.
 [main-c9c7c444.md](main-c9c7c444.md) has earlier runs of `main` and `stock`, and [admission.md](admission.md) and [first-refusals.md](first-refusals.md) those of full cells.
+[relay-after-the-fixes.md](relay-after-the-fixes.md) has `main` and `stock` on 66d3c436 and 8ceb9bea, and two builds of the relay in one cell.
 [release.md](release.md) has every one-machine scenario on the release, and [every-check-after-the-fixes.md](every-check-after-the-fixes.md) the latest run of each check.
 [ci.md](ci.md) has every whole run of CI, and [soak.md](soak.md) counts the repeated runs of tests, and their failures.
 [backbone.md](backbone.md) has the backbone runs. [the-stricter-lab.md](the-stricter-lab.md) has the first runs that judged the quarantine.
