@@ -29,4 +29,4 @@ Firefox's stale picture, and the second device that is dated by the first.
 
 ## Not measured
 
-The latest fixes of the relay, the stores and control have not been timed on `main.yaml` or `storm.yaml`, and `stalls.yaml`, `tunnels.yaml`, `zone.yaml` and `squeeze.yaml` have not run with them at full size.
+The latest fixes of the relay, the stores and control have not been timed on `main.yaml` or `storm.yaml`. `stalls.yaml` has had [five seeds](runs/returns-within-stalls.md#8ceb9bea) with them, and not ten.

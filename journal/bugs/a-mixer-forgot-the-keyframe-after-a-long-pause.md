@@ -11,6 +11,8 @@ A keyframe is kept for at most 30 s. If the old keyframe reached that age within
 
 **Fix.** If the gap's keyframe is too old, the flow keeps the context of its next frame.
 
+We found the cause by reading, and did not trace the mixer. One of the two seeds had failed so twice, and passed with the fix.
+
 **Cost.** None that a flow without a gap does not have.
 
 **Test.** `TestVideoThatResumesAfterALongPauseKeepsItsNewKeyframe`.
