@@ -3,7 +3,8 @@
 The command is `bin/kitelab run scenarios/NAME.yaml`, with the file's own seed. Times are in ms. All machines are virtual, and "steal" is the most that
 the host took of a server's cores in one second. A long hold in a run that passed falls in an outage.
 
-[final.md](final.md) has the runs of the final build, 360373b4, and compares it with e6d77022 and the baseline.
+[against-0.8.0.md](against-0.8.0.md) has the latest runs of `main`, `storm` and `stock`, in turn with 0.8.0.
+[final.md](final.md) has every one-machine scenario on 360373b4, and compares that build with e6d77022 and the baseline.
 [main-c9c7c444.md](main-c9c7c444.md) has earlier runs of `main` and `stock`, and [admission.md](admission.md) and [first-refusals.md](first-refusals.md) those of full cells.
 [relay-after-the-fixes.md](relay-after-the-fixes.md) has `main` and `stock` on 66d3c436 and 8ceb9bea, and two builds of the relay in one cell.
 [release.md](release.md) has every one-machine scenario on the release, and [every-check-after-the-fixes.md](every-check-after-the-fixes.md) the latest run of each check.
