@@ -7,7 +7,7 @@ We kept only each run's figures and first examples, so **no breach below was tra
 
 Times are in ms. "Apart" is the longest time between two announcements, and "stall" a player's longest. "Steal" is the most that the host took of a server's cores in one second,
 and "waited" is the seconds for which the 32 cores, added up, waited for the host's. "Shed" has three counters of the relays that were alive at the end: `shed_rooms`, `video_drops` and `filtered_datagrams`.
-`overflowed_datagrams` was 0 in every run. Cores and memory are in the order control, relay, mixer, store, edge, and their sum comes first.
+7db99a0d and 0.8.0 lack the last, which is given as 0 for them. Later builds also count `overflowed_datagrams`, which was always 0. Cores and memory are in the order control, relay, mixer, store, edge, and their sum comes first.
 
 ## `main.yaml` with `--rooms 500`: 8ceb9bea against 0.8.0
 
@@ -24,6 +24,31 @@ and "waited" is the seconds for which the 32 cores, added up, waited for the hos
 
 Over the mean number of rooms, a room cost 18.9, 18.5 and 17.9 thousandths of a core with 0.8.0, and 18.1, 17.9 and 15.5 with 8ceb9bea. That is 0.96, 0.97 and 0.87 of it.
 The relays' part was 8.3, 8.1 and 7.8 against 8.6, 8.4 and 7.1, so these runs do not show that the relays are cheaper. The lab's own CPU varied as the servers' did, from 6.0 to 7.0 cores, so we suspect the host's speed.
+
+## `storm.yaml`: 8ceb9bea against 0.8.0
+
+**8ceb9bea passed one run of three,** the only one on a quiet host. There no player stalled and no video was shed. 0.8.0 passed none.
+In the first pair the host withheld about half of the machine, and both cells collapsed. **8ceb9bea then broke `seat_order` and `kept` in clauses that are never excused.**
+
+| build | seed | verdict | video p99 | apart | stall | shed | cores | MB | steal | waited |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0.8.0 | 79119 | **invalid**, and **failed**, note 1 | over 10,000 | 37,744 | 38,943 | 9,701, 242, 0 | 11.77: 1.94, 3.91, 3.39, 0.81, 1.72 | 20,051: 3,801, 7,180, 5,442, 2,336, 1,292 | 76% | 5,408 |
+| 8ceb9bea | 79119 | **invalid**, and **failed**, note 2 | over 10,000 | 96,491 | 80,000 | 18,776, 1,241, 1,481,312 | 10.92: 1.08, 5.34, 2.65, 0.63, 1.23 | 26,862: 4,013, 10,731, 8,842, 2,425, 851 | 71% | 5,881 |
+| 0.8.0 | 79120 | **invalid**: the lab lagged 23 ms; `hold` (104), `speaker_delay` (2) | 362 | 4,942 | 2,818 | 0 | 16.60: 2.26, 7.41, 4.11, 0.92, 1.91 | 20,005: 6,341, 7,336, 3,757, 1,607, 964 | 4% | 40 |
+| 8ceb9bea | 79120 | **failed** `hold` (3), note 3 | 317 | 3,012 | 850 | 0 | 14.39: 1.49, 7.38, 3.57, 0.67, 1.29 | 17,470: 4,367, 6,606, 4,518, 1,238, 741 | 16% | 193 |
+| 0.8.0 | 79121 | **failed** `hold` (1), `speaker_delay` (3) | 327 | 4,354 | 2,276 | 51, 1, 0 | 16.50: 2.27, 7.24, 4.10, 0.92, 1.97 | 19,687: 6,444, 7,043, 3,750, 1,506, 944 | 0% | 1 |
+| 8ceb9bea | 79121 | passed | 305 | 2,115 | 0 | 0 | 13.62: 1.51, 6.90, 3.47, 0.56, 1.18 | 17,185: 4,349, 6,337, 4,522, 1,215, 762 | 0% | 1 |
+
+1. The lab lagged 312 ms, and the peak was 2,040 rooms. The run broke `kept` (36,696) and `saved` (77,279), which are never excused. At least 2,040 of those were read-backs that no control node answered.
+   It also broke `capacity` (6,026), `hold` (9,583), `live` (6,610), `mix_complete` (3,686), `seat_order` (11,301) and `speaker_delay` (15,229).
+2. The lab lagged 585 ms, and the peak was 1,950 rooms. The run broke `calm` (1), `capacity` (2,479), `hold` (11,180), `kept` (1,861), `live` (4,995), `mix_complete` (15,306), `seat_order` (5,700) and `speaker_delay` (33,349). These breaches are never excused:
+   - Two rooms' changes were not linearizable. For `displaced-1500` at 25.06 s and `displaced-1944` at 33.82 s, the lab said "no order explains the invite (done as version 4), after 1 requests that can be explained". We do not know whether the servers or the lab's record are at fault.
+   - 45 breaches were of frames on air that another speaker received, and that are in neither the feed nor a track. The two examples are single audio frames, captured at 40.154 s and sent to relay-0, which was to be killed at 40 s.
+   - 1,816 were of frames from the edge of an on-air interval. The two examples are three video frames each, from 5.6 s on.
+3. In the first example, a bystander's probe had nothing to play for 85 ms, 2.6 s after the mixer's death.
+
+The first run of `storm.yaml` on each of the three fresh machines in this file was invalid, as was the first in [final.md](final.md). The last pair on each had a quiet host.
+We suspect that the host is slow to back memory that the machine touches for the first time, and have not shown it.
 
 ## `main.yaml` with `--rooms 500`: what the fixes from 7db99a0d to 66d3c436 cost
 
@@ -42,7 +67,7 @@ The relays' part was 8.3, 8.1 and 7.8 against 8.6, 8.4 and 7.1, so these runs do
 2. Video frame 1076 of speaker 3 in `talk-35`, captured at 55.9 s and sent to relay-1, is saved nowhere. The run broke `speaker_delay` 58 times.
 
 Each lost frame was from the edge of an on-air interval, and each run's relays had dropped video at their sockets. That fits [shed video](../bugs/shed-video-is-in-no-track.md).
-The counter of filtered datagrams read 0 in all the runs of 7db99a0d and 0.8.0 here, even where `video_drops` did not, so it does not compare those builds with later ones.
+7db99a0d dropped video in one run too, and kept every frame that was judged.
 
 By the medians, the fixes cost 3% of the servers' CPU: 4% in the relays, 2% in the stores, and under 1% in each other role. That lies within 7db99a0d's own range, so it is not shown.
 The relays took 7% more memory, and each of their three figures is above all of 7db99a0d's.
@@ -79,7 +104,7 @@ The relays took 7% more memory, and each of their three figures is above all of 
 
 ## `storm.yaml`: 66d3c436 against 0.8.0
 
-66d3c436 passed three runs of three, with 0.84 of the CPU of 0.8.0's valid runs. Its players stalled in two, and a relay shed video in one. Every run of `storm.yaml` in this file admitted all 2,200 rooms.
+66d3c436 passed three runs of three, with 0.84 of the CPU of 0.8.0's valid runs. Its players stalled in two, and a relay shed video in one. All runs here and in the next section admitted the 2,200 rooms.
 
 | build | seed | verdict | video p99 | apart | stall | shed | cores | MB | steal | waited |
 |---|---|---|---|---|---|---|---|---|---|---|
