@@ -43,6 +43,7 @@ In the first pair the host withheld about half of the machine, and both cells co
    It also broke `capacity` (6,026), `hold` (9,583), `live` (6,610), `mix_complete` (3,686), `seat_order` (11,301) and `speaker_delay` (15,229).
 2. The lab lagged 585 ms, and the peak was 1,950 rooms. The run broke `calm` (1), `capacity` (2,479), `hold` (11,180), `kept` (1,861), `live` (4,995), `mix_complete` (15,306), `seat_order` (5,700) and `speaker_delay` (33,349). These breaches are never excused:
    - Two rooms' changes were not linearizable. For `displaced-1500` at 25.06 s and `displaced-1944` at 33.82 s, the lab said "no order explains the invite (done as version 4), after 1 requests that can be explained". We do not know whether the servers or the lab's record are at fault.
+     The lab's model allows an unanswered change to have happened, so a time-out alone does not explain it. One untested guess is a change that was refused for capacity by one control node while another committed a retry of it.
    - 45 breaches were of frames on air that another speaker received, and that are in neither the feed nor a track. The two examples are single audio frames, captured at 40.154 s and sent to relay-0, which was to be killed at 40 s.
    - 1,816 were of frames from the edge of an on-air interval. The two examples are three video frames each, from 5.6 s on.
 3. In the first example, a bystander's probe had nothing to play for 85 ms, 2.6 s after the mixer's death.
