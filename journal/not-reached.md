@@ -9,16 +9,23 @@
 | A relay with under a tenth of its CPU loses speech | [Shedding at once, and reading before sending,](falling-behind.md) ended the loss at 90% of a core stolen, and not at 95%. |
 | Timestamps that fall behind and catch up leak | [Two witnesses](two-witnesses.md) ended every other leak by a sender's clock that had been shown. This one is the twin of an honest backlog. |
 | Speech that is resent at a first visit to a relay stays in the quarantine | The rule that dates a repair by its predecessor brought this in. To date it by the other relay's last packet [ended it, and leaked](two-witnesses.md#what-it-costs). A safe fix needs a new message between relays. |
+| Random shows with stalls, wrong clocks and queues in the sender leak or lose | [Four causes are fixed,](bugs/random-shows-misdated-media.md) and the rate on fresh seeds has not fallen. |
+| A connection's first packet goes to the quarantine if it is a repair | [Two ways to date it were weighed.](bugs/a-first-packet-in-a-mute-is-quarantined.md) It breaks `absent` in most large runs without faults, and so could fail a small scenario in CI. |
 | A relay that dies just after missing an unmute loses up to 3 s | Saving that speech at once would put the start of every mute on disk. |
 | The webhook's last second of events is lost with the ledger | [Events are saved twice a second,](bugs/a-recovery-lost-what-only-the-ledger-had.md) and no change waits for that. |
 
 ## Shown by a test, and not yet tried
 
-These are the bugs of [encoders, players and proxies](../docs/known-issues.md#encoders-players-and-proxies), the mixer that grows beside a full disk, the status and the alert that miss outages,
+These are the bugs of [encoders, players and proxies](../docs/known-issues.md#encoders-players-and-proxies), the status and the alert that miss outages,
 Firefox's stale picture, and the second device that is dated by the first.
 
 ## Reported, with no test yet
 
+- **The gate.** [An independent test](audits/the-gate-under-stalls-and-pauses.md#the-finds) has six finds that repeat, each with its scenario. One is a loss of a packet, and one puts up to 4 s of speech only in the quarantine. None has been traced in a relay.
+- **Shedding.** A relay on a host that steals drops video in the kernel, in cells that admission has filled and no more. [That broke `kept` by a frame](runs/against-0.8.0.md) in two valid runs of `main.yaml`. Whether the socket was short of room then was not measured.
+- **Seats.** [Two rooms' changes were not linearizable](runs/against-0.8.0.md) in a storm that collapsed. No record of that run is left.
+- **Mixers.** Their headroom probably counts rooms that have just ended: with short-lived rooms they took 750 MB, where they had taken 220.
+- **CI.** `TestUnreadDownloadsTakeNoMemoryOfVarnish` failed once outside CI, when other programs kept its cores 98% busy. Its last download took over 10 s. We take that for the edge's work on the 200 before it, and have not shown it.
 - **Cells of different builds.** A request with a field that another cell's older build does not know gets that cell's 400, and not `unavailable`. No field is new since 0.8.0, so this shows only beside a cell of 0.7.0.
 - **Relays.** A cut-off relay quarantines all that was sent in a room where nobody was ever on air. A drain does not end beside an unreadable block.
 - **Control.** If a cell's last speaker vanishes without closing a stream, their room stays open until someone else comes. The status is well while the bucket fails, if no room is live. Admission takes too many small rooms that fill later.
@@ -29,4 +36,5 @@ Firefox's stale picture, and the second device that is dated by the first.
 
 ## Not measured
 
-The latest fixes of the relay, the stores and control have not been timed on `main.yaml` or `storm.yaml`. `stalls.yaml` has had [five seeds](runs/returns-within-stalls.md#8ceb9bea) with them, and not ten.
+`cold.yaml`, `blackout.yaml` and `steal.yaml`, ten overloads, and cells that are asked for 1,200 rooms have not run with the latest fixes, and no run on many machines has. The soak has not run on eight cores.
+`stalls.yaml` has had [five seeds](runs/returns-within-stalls.md#8ceb9bea) with them, and not ten.
