@@ -35,5 +35,6 @@ It took 67 minutes, with the packages and Go's caches in place. A cold set-up to
 | the timed tests | 67 |
 
 At least 11 GB stayed free in the samples, which we took every 5 s. No test was skipped, and none failed while the machine was full. One failed later on quiet cores, for [a bug in the relay](bugs/a-muted-spurt-was-quarantined-when-a-report-was-lost.md).
+A second run took 70 minutes. It too failed one test, long after the machine had ceased to be full, [while the host stole](runs/ci.md).
 
 `TestByItsRecordsTheSuiteLeavesTimeToSpareInCI` fails once the records add up to over 72 minutes. Each 480 core-seconds of new timed tests add a minute.
