@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -30,12 +31,43 @@ const (
 	searchTime = 10 * time.Second
 )
 
-func seatsModel(r *record.Room) porcupine.Model {
-	return porcupine.Model{
-		Init:  func() any { return newSeats(r) },
-		Equal: reflect.DeepEqual,
-		Step:  func(state, change, _ any) (bool, any) { return state.(seats).step(change.(record.Change)) },
+// A toldVersion is the version of a change that is known only from a signal. By the time of that signal, some unanswered request
+// had made it. The search chooses which one, since an earlier request of the same kind may have made a version that nobody was told.
+type toldVersion uint64
+
+func seatsModel(r *record.Room, h *history) porcupine.Model {
+	contradicts := func(e room.Event) bool { return h.unanswered[e.Version] && e != *h.told[e.Version].Event }
+	step := func(state, input, _ any) (bool, any) {
+		s := state.(seats)
+		if version, isTold := input.(toldVersion); isTold {
+			return s.version >= uint64(version), s
+		}
+		c := input.(record.Change)
+		ok, next := s.step(c)
+		if ok && next.version != s.version {
+			_, events := s.applyWithSideEffects(c.Change)
+			ok = !slices.ContainsFunc(events, contradicts)
+		}
+		return ok, next
 	}
+	return porcupine.Model{Init: func() any { return newSeats(r) }, Equal: reflect.DeepEqual, Step: step}
+}
+
+// operations returns one for each request, in their order, and then one more for each that was settled by a signal.
+func (h *history) operations() []porcupine.Operation {
+	var known, unanswered []porcupine.Operation
+	for _, c := range h.requests {
+		op := porcupine.Operation{Input: c, Call: int64(c.Asked), Return: int64(c.Answered)}
+		switch {
+		case c.Outcome == record.Unknown:
+			op.Return = int64(record.Never)
+		case c.Outcome == record.Done && h.unanswered[c.Event.Version]:
+			op.Input, c.Outcome = toldVersion(c.Event.Version), record.Unknown
+			unanswered = append(unanswered, porcupine.Operation{Input: c, Call: op.Call, Return: int64(record.Never)})
+		}
+		known = append(known, op)
+	}
+	return append(known, unanswered...)
 }
 
 func describe(c record.Change) string {
@@ -72,15 +104,8 @@ func (s *study) seatOrder() {
 }
 
 func (s *study) linearizable() {
-	operations := make([]porcupine.Operation, len(s.history.requests))
-	for i, c := range s.history.requests {
-		operations[i] = porcupine.Operation{ClientId: i, Input: c, Call: int64(c.Asked), Return: int64(c.Answered)}
-		if c.Outcome == record.Unknown {
-			operations[i].Return = int64(record.Never)
-		}
-	}
-	s.checked(orderLinear, len(operations))
-	result, info := porcupine.CheckOperationsVerbose(seatsModel(s.record), operations, searchTime)
+	s.checked(orderLinear, len(s.history.requests))
+	result, info := porcupine.CheckOperationsVerbose(seatsModel(s.record, &s.history), s.history.operations(), searchTime)
 	if result == porcupine.Ok {
 		return
 	}
@@ -92,12 +117,26 @@ func (s *study) linearizable() {
 	}
 	for i, c := range s.history.requests {
 		if !slices.Contains(longest, i) && c.Outcome != record.Unknown {
-			s.breach(orderLinear, c.Asked, "no order explains %s, after %d requests that can be explained",
-				describe(c), len(longest))
+			s.breach(orderLinear, c.Asked, "no order explains %s, after %d steps that can be explained; the requests around it were %s",
+				describe(c), len(longest), s.history.around(i))
 			return
 		}
 	}
 	s.breach(orderLinear, s.record.Opening.Asked, "no order was found in %v", searchTime)
+}
+
+// around describes the requests next to one. A large run keeps no record of its rooms, so its report must do to trace a breach.
+func (h *history) around(i int) string {
+	const each = 5
+	var texts []string
+	for _, c := range h.requests[max(0, i-each):min(len(h.requests), i+1+each)] {
+		text := fmt.Sprintf("%s from %s to %s", describe(c), brief(c.Asked), brief(c.Answered))
+		if h.unanswered[c.Event.Version] {
+			text += " by a signal alone"
+		}
+		texts = append(texts, text)
+	}
+	return strings.Join(texts, ", ")
 }
 
 // An omission is a change that a speaker was never told, although it stayed for 5 s more.

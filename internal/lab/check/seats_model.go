@@ -156,11 +156,18 @@ func (s seats) step(c record.Change) (bool, seats) {
 	case len(objections) > 0:
 		return c.Outcome == record.Unknown || slices.Contains(objections, c.Outcome), s
 	}
-	for _, effect := range s.sideEffects(c.Change) {
-		s, _ = s.apply(effect)
+	next, events := s.applyWithSideEffects(c.Change)
+	return c.Outcome == record.Unknown || c.Outcome == record.Done && c.Event == events[len(events)-1], next
+}
+
+// applyWithSideEffects makes a change to which there is no objection. Its own event is the last.
+func (s seats) applyWithSideEffects(c room.Change) (_ seats, events []room.Event) {
+	for _, each := range append(s.sideEffects(c), c) {
+		var event room.Event
+		s, event = s.apply(each)
+		events = append(events, event)
 	}
-	next, event := s.apply(c.Change)
-	return c.Outcome == record.Unknown || c.Outcome == record.Done && c.Event == event, next
+	return s, events
 }
 
 // shows reports whether a snapshot that a speaker was sent is of this state.
