@@ -92,6 +92,11 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "{{ $value }} feeds are over 7 s behind. Look at the mixers' ways to the relays, the stores and the ledger."}
+      - alert: KitelineRoomsAreUnserved
+        expr: max by (job) (kiteline_control_unserved_rooms) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} rooms have lost their mixer or their relays, and no other takes them. Start one, with the codec if it is a mixer."}
       - alert: KitelineEdgesFail
         expr: sum by (job) (rate(kiteline_edge_failed_total[1m])) > 0.1 * sum by (job) (rate(kiteline_edge_served_total[1m]))
         for: 90s

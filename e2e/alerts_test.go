@@ -8,8 +8,6 @@ import (
 	"os/exec"
 	"regexp"
 	"testing"
-
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 )
 
 // An alert on a metric that was renamed would never fire, and never complain. Nor would a panel or an autoscaler.
@@ -50,9 +48,7 @@ func TestEveryOutageThatStopsTheFeedsPagesForItsOwnCell(t *testing.T) {
 
 //e2e:shared 1
 func TestRoomsThatNoMixerTakesPage(t *testing.T) {
-	bug := knownbug.Expect(t, "No alert pages for rooms that no mixer takes")
 	if said, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", "testdata/stranded.yml").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, said)
 	}
-	bug.Errorf("five feeds have stood still for four minutes, and no page is even pending")
 }

@@ -143,7 +143,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s.signals.timeline = func() string { return n.Ledger.Superblock().HighWaterMark.Timeline() }
 	s.farPeers = n.Mesh.Multiplexed
 	s.sendSeats, s.askMixer, s.queue.notify = n.SendSeats, n.AskMixer, s.notify
-	s.memberList = n.MemberList
+	s.memberList, s.bucketFails = n.MemberList, n.BucketFails
 	s.memberStates, s.onS3, s.wall = n.MemberStates, n.S3 != "", n.Wall
 	n.Metrics.MustRegister(storageGauge(s.onS3), census{s})
 	// The work outlives ctx, for the requests in flight.
@@ -228,6 +228,8 @@ type server struct {
 	wall       func() time.Time
 	monotonic  *clock.Clock // The room clock may be stepped, which would lengthen a silence or an absence.
 	ledgerLost func() time.Duration
+	// bucketFails is [node.Node.BucketFails].
+	bucketFails func() bool
 
 	health    *health.Monitor
 	cell      *cell.Cell
@@ -262,7 +264,7 @@ func newServer(
 	s.register = func(context.Context, room.ID, *feed.Head) error { return nil }
 	s.registerAccess = func(context.Context, room.ID, room.Participants) error { return nil }
 	s.registerUnsent = func(context.Context, room.ID, catalog.Unsent) error { return nil }
-	s.storesLacking = func() error { return nil }
+	s.storesLacking, s.bucketFails = func() error { return nil }, func() bool { return false }
 	s.memberList = func() ledger.Members { return ledger.Members{} }
 	s.viewerKeys = token.NewViewerKeys(secret)
 	return s

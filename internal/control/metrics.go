@@ -69,8 +69,9 @@ func (m *metrics) answered(refusal *api.Error) {
 type census struct{ *server }
 
 var (
-	roomsDesc = prometheus.NewDesc("kiteline_control_rooms", "The cell's live rooms.", nil, nil)
-	leftDesc  = prometheus.NewDesc("kiteline_control_rooms_left",
+	roomsDesc    = prometheus.NewDesc("kiteline_control_rooms", "The cell's live rooms.", nil, nil)
+	unservedDesc = prometheus.NewDesc("kiteline_control_unserved_rooms", "Live rooms whose mixer, or whose every relay, is down.", nil, nil)
+	leftDesc     = prometheus.NewDesc("kiteline_control_rooms_left",
 		"How many more default rooms would be admitted, or -1 for any number.", nil, nil)
 	kindDesc  = prometheus.NewDesc("kiteline_control_kind_rooms_left", "The same for each kind of room.", []string{"engine", "profile"}, nil)
 	nodesDesc = prometheus.NewDesc("kiteline_control_nodes", "The cell's nodes. A far site's have the role far_relay.",
@@ -87,6 +88,7 @@ var (
 
 func (census) Describe(descs chan<- *prometheus.Desc) {
 	descs <- roomsDesc
+	descs <- unservedDesc
 	descs <- leftDesc
 	descs <- kindDesc
 	descs <- fillDesc
@@ -99,6 +101,7 @@ func (census) Describe(descs chan<- *prometheus.Desc) {
 func (r census) Collect(out chan<- prometheus.Metric) {
 	capacity := r.ownCapacity()
 	out <- prometheus.MustNewConstMetric(roomsDesc, prometheus.GaugeValue, float64(capacity.Rooms))
+	out <- prometheus.MustNewConstMetric(unservedDesc, prometheus.GaugeValue, float64(r.unservedRooms()))
 	out <- prometheus.MustNewConstMetric(leftDesc, prometheus.GaugeValue, float64(capacity.RoomsLeft))
 	for _, k := range capacity.Kinds {
 		out <- prometheus.MustNewConstMetric(kindDesc, prometheus.GaugeValue, float64(k.RoomsLeft), string(k.Engine), string(k.Profile))

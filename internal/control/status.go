@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
@@ -72,15 +73,22 @@ func (s *server) ownStatus(ctx context.Context) (api.Status, *api.Error) {
 	}
 	var found findings
 	nodes := s.admission.Nodes()
-	found.judgeRoles(s.nodesOfOwnRegion())
+	unready := s.unreadyNodes()
+	found.judgeRoles(s.nodesOfOwnRegion(), unready)
+	if s.bucketFails() {
+		found.add(api.HealthCritical, "The bucket fails this control node's requests, so no room can open and no feed can be saved.")
+	}
 	if !s.onS3 {
 		found.judgeStores(nodes, s.storesLacking())
 		found.judgeStoreZones(s.nodesOfOwnRegion())
 	}
-	found.judgeNodes(nodes)
+	found.judgeNodes(nodes, unready)
 	found.judgeMembers(s.fatalMembers())
 	found.judgeCapacity(s.ownCapacity(), s.cells.Directory().Own().State)
 	found.judgeFeeds(rooms)
+	if unserved := s.unservedRooms(); unserved > 0 {
+		found.add(api.HealthCritical, "Rooms whose mixer, or whose every relay, is down: %d.", unserved)
+	}
 	for i := range found {
 		if s.cells.Several() {
 			found[i].Cell = s.cells.Name()
@@ -92,6 +100,34 @@ func (s *server) ownStatus(ctx context.Context) (api.Status, *api.Error) {
 // nodesOfOwnRegion leaves out the relays of far sites, which no feed can use in place of the cell's own.
 func (s *server) nodesOfOwnRegion() []ledger.Node {
 	return slices.DeleteFunc(s.mirror.Nodes(), func(n ledger.Node) bool { return n.Far })
+}
+
+// unreadyNodes names those that send heartbeats, but cannot do their job.
+func (s *server) unreadyNodes() (names []string) {
+	s.cell.Open()
+	defer s.cell.Close()
+	for _, role := range cell.Roles {
+		for _, n := range s.cell.Nodes(role) {
+			lostLedger := role != ledger.Relay && n.Report.LedgerLost > ledger.MaxElection // A node of format 9 says only this.
+			if isWorking(n.State) && (n.Report.Unready || lostLedger) {
+				names = append(names, n.Name)
+			}
+		}
+	}
+	return names
+}
+
+// unservedRooms counts the live rooms that have no running mixer, or no running relay. They stay so while no other node can take them.
+func (s *server) unservedRooms() (count int) {
+	s.cell.Open()
+	defer s.cell.Close()
+	lacks := func(a room.Assignment) bool { return s.cell.Holder(a) == nil }
+	for _, r := range s.cell.Rooms() {
+		if p := &r.Placement; !r.Ended && (lacks(p.Mixer) || lacks(p.Relay) && lacks(p.Standby)) {
+			count++
+		}
+	}
+	return count
 }
 
 // sampleRooms returns the first live rooms, with the state of their feeds.
@@ -147,10 +183,14 @@ func (f *findings) add(severity api.Health, format string, args ...any) {
 func isWorking(state ledger.State) bool { return state == ledger.Up || state == ledger.Degraded }
 
 // judgeRoles reports each role of which a show needs one node, and has none.
-func (f *findings) judgeRoles(nodes []ledger.Node) {
+func (f *findings) judgeRoles(nodes []ledger.Node, unready []string) {
 	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer, ledger.Edge} {
-		if !slices.ContainsFunc(nodes, func(n ledger.Node) bool { return n.Role == role && isWorking(n.State) }) {
+		running := slices.DeleteFunc(slices.Clone(nodes), func(n ledger.Node) bool { return n.Role != role || !isWorking(n.State) })
+		switch {
+		case len(running) == 0:
 			f.add(api.HealthCritical, "Every %s is down, draining or not started.", role)
+		case !slices.ContainsFunc(running, func(n ledger.Node) bool { return !slices.Contains(unready, n.Name) }):
+			f.add(api.HealthCritical, "No %s is ready.", role)
 		}
 	}
 }
@@ -172,7 +212,7 @@ func (f *findings) judgeStores(nodes []api.Node, lacking error) {
 	}
 }
 
-func (f *findings) judgeNodes(nodes []api.Node) {
+func (f *findings) judgeNodes(nodes []api.Node, unready []string) {
 	list := func(title string, affected func(api.Node) bool) {
 		var names []string
 		for _, n := range nodes {
@@ -187,6 +227,7 @@ func (f *findings) judgeNodes(nodes []api.Node) {
 	for _, title := range []string{"Down", "Degraded", "Draining"} {
 		list(title, func(n api.Node) bool { return strings.EqualFold(n.State, title) })
 	}
+	list("Not ready, as each one's /readyz explains", func(n api.Node) bool { return slices.Contains(unready, n.Name) })
 	list("Short of disk", func(n api.Node) bool { return n.Disk != nil && n.Disk.State != api.DiskOK })
 }
 

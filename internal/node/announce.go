@@ -37,7 +37,7 @@ func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) err
 		record.URL = n.url()
 	}
 	r := &n.registration
-	r.record, r.report, r.endRun = record, n.withCPU(ctx, report), func() {}
+	r.record, r.report, r.endRun = record, n.withCPU(ctx, n.withReadiness(ctx, report)), func() {}
 	if err := n.register(ctx); err != nil {
 		return err
 	}

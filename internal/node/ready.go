@@ -1,12 +1,16 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/heartbeat"
 )
 
 // ledgerLostAfter is how long a node may fail to renew its superblock and still be ready. It
@@ -28,6 +32,21 @@ func (n *Node) ready(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	alive(w, r)
+}
+
+// withReadiness adds to a report whether the node is ready. A heartbeat must wait for no lock, so another goroutine finds that out.
+func (n *Node) withReadiness(ctx context.Context, report func() heartbeat.Report) func() heartbeat.Report {
+	var unready atomic.Bool
+	go func() {
+		for clock.Sleep(ctx, heartbeat.Interval(n.Role)) {
+			unready.Store(n.NotReady() != nil)
+		}
+	}()
+	return func() heartbeat.Report {
+		r := report()
+		r.Unready = unready.Load()
+		return r
+	}
 }
 
 // NotReady returns why the node cannot do its job now, or nil.

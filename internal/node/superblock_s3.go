@@ -80,22 +80,41 @@ func (n *Node) bucketSuperblocks(ctx context.Context, nodes []string) ([]ledger.
 
 // keepSharedSuperblock copies the node's superblock to the shared one for as long as no other node does, until ctx ends. Every node
 // that writes packs runs it, so the bucket's superblock is about as recent as its packs, whichever nodes are down.
-func keepSharedSuperblock(ctx context.Context, bucket SuperblockBucket, own func() ledger.Superblock, report func(error)) {
+// It calls works after each round in which the bucket failed no request. If the bucket refuses writes, every node soon tries one.
+func keepSharedSuperblock(ctx context.Context, bucket SuperblockBucket, own func() ledger.Superblock, report func(error), works func()) {
 	var saved, seen ledger.Superblock
 	for unchanged := staleLooks; ; { // The first write waits for nothing, since it may bring a new recovery generation.
+		var unsaved error
 		if superblock := own(); superblock != saved && (seen.Name == superblock.Name || unchanged >= staleLooks) {
-			err := bucket.SaveSuperblock(ctx, "", superblock)
-			if report(err); err == nil {
+			unsaved = bucket.SaveSuperblock(ctx, "", superblock)
+			if report(unsaved); unsaved == nil {
 				saved = superblock
 			}
 		}
 		if !clock.Sleep(ctx, superblockInterval) {
 			return
 		}
-		if superblocks, err := bucket.Superblocks(ctx, nil); err == nil && len(superblocks) > 0 && superblocks[0] != seen {
+		superblocks, err := bucket.Superblocks(ctx, nil)
+		if err == nil && unsaved == nil {
+			works()
+		}
+		if err == nil && len(superblocks) > 0 && superblocks[0] != seen {
 			seen, unchanged = superblocks[0], 0
 		} else {
 			unchanged++
 		}
 	}
+}
+
+// watchBucket keeps the shared superblock until ctx ends, and learns from that whether the bucket works.
+func (n *Node) watchBucket(ctx context.Context) {
+	works := func() { n.bucketWorked.Store(new(time.Now())) }
+	works()
+	keepSharedSuperblock(ctx, n.bucket, n.sharedSuperblock, newSuperblockLog(n).saved, works)
+}
+
+// BucketFails reports whether S3 has failed this node's requests, or left them unanswered, for several seconds. An edge does not know.
+func (n *Node) BucketFails() bool {
+	worked := n.bucketWorked.Load()
+	return worked != nil && time.Since(*worked) > superblockInterval+2*StoreTimeout // A round has a pause and two requests.
 }

@@ -60,7 +60,7 @@ func TestTheSharedSuperblockHasOneWriterWhicheverNodesAreUp(t *testing.T) {
 			}
 			var ctx context.Context
 			ctx, stop[name] = context.WithCancel(t.Context())
-			go keepSharedSuperblock(ctx, bucket, own, func(error) {})
+			go keepSharedSuperblock(ctx, bucket, own, func(error) {}, func() {})
 			time.Sleep(230 * time.Millisecond)
 		}
 		for range stop {

@@ -6,8 +6,8 @@
 
 **Cause.** Such rooms stay on the dead mixer. The alert on held feeds counts only those of living mixers, and the one on roles is content with any mixer.
 
-**Not fixed, and not yet tried.** Have control export the rooms whose mixer is down.
+**Fix.** Control exports `kiteline_control_unserved_rooms`, which counts the rooms whose mixer is down, and those whose relays all are. An alert pages after 30 s. The status uses the same count, since it reads the feeds of only 20 rooms.
 
-**Test.** `TestRoomsThatNoMixerTakesPage`, which is expected to fail.
+**Tests.** `TestRoomsThatNoMixerTakesPage` in e2e, and `TestRoomsOnADeadNodeAreCounted` in internal/control.
 
 **Role.** Operation.

@@ -13,6 +13,8 @@ import (
 type Report struct {
 	// LedgerLost is for how long the node has had no leader of the ledger in reach.
 	LedgerLost time.Duration `json:"ledger_lost,omitempty"`
+	// Unready says that the node fails its /readyz. A node of format 9 does not say.
+	Unready bool `json:"unready,omitempty"`
 	// Rev is the revision of the last change that the ledger has brought the node. A relay has applied all up to it.
 	Rev int64 `json:"rev,omitempty"`
 	// View is a control node's. It is nil while that node cannot vouch for what it hears.
