@@ -13,8 +13,8 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 | [Store](#store) | 0 | 2 | 79 |
 | [Edge](#edge) | 2 | 1 | 42 |
 | [Clients](#clients) | 4 | 0 | 50 |
-| [Operation](#operation) | 2 | 0 | 23 |
-| [Tests](#tests) | 4 | 0 | 20 |
+| [Operation](#operation) | 0 | 0 | 25 |
+| [Tests](#tests) | 5 | 0 | 20 |
 
 ## Relay
 
@@ -697,11 +697,6 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 ## Operation
 
-**Open**
-
-- [No alert pages for rooms that no mixer takes](no-alert-for-rooms-with-no-mixer.md)
-- [The status takes any node that sends heartbeats for a working one](the-status-trusts-heartbeats.md)
-
 **Closed**
 
 - [A dead disk left the status](a-dead-disk-left-the-status.md)
@@ -718,10 +713,12 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [`--config` silently dropped every key with a hyphen](config-keys-were-dropped.md)
 - [Edges that could not reach the stores paged nobody](edges-without-stores-paged-nobody.md)
 - [nginx turned a rolling restart into an outage of the API](nginx-banned-every-control-node.md)
+- [No alert pages for rooms that no mixer takes](no-alert-for-rooms-with-no-mixer.md)
 - [A node said that it was ready before its public port served](ready-before-the-public-port.md)
 - [An upgrade of the chart could stop two stores or control nodes at once](the-chart-could-stop-two-nodes-at-once.md)
 - [The compose file lost the stand-ins' folders](the-compose-file-lost-the-stand-ins-folders.md)
 - [The format did not rise with what was stored](the-format-did-not-rise.md)
+- [The status takes any node that sends heartbeats for a working one](the-status-trusts-heartbeats.md)
 - [Three instructions failed as written](three-runbooks-failed-as-written.md)
 - [Builds that misread each other had the same format](two-builds-shared-one-format.md)
 - [Typed files were misread](typed-files-were-misread.md)
@@ -734,6 +731,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 - [Frames that only a cut-off relay took for on air were counted as lost](frames-that-only-a-cut-off-relay-took-for-on-air.md)
 - [The lab dates an unanswered mute too early](the-lab-dates-an-unanswered-mute-early.md)
+- [The lab gave a signal to the wrong request](the-lab-gave-a-signal-to-the-wrong-request.md)
 - [Two stalls that did not recur](two-stalls-that-did-not-recur.md)
 - [The lab took a freed seat for a broken order, and what else the large runs left open](what-the-large-runs-left-open.md)
 
