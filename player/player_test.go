@@ -50,7 +50,7 @@ func TestEachPartComesOnceWhateverFails(t *testing.T) {
 					return []int{0, http.StatusConflict, http.StatusServiceUnavailable}[requests%3], ""
 				case name == "2.0.m4s":
 					ended = true
-					return http.StatusNotFound, ""
+					return http.StatusNotFound, api.ErrNoFile.Error()
 				case name != "index.m3u8":
 					return http.StatusOK, name + " "
 				case ended:
@@ -78,8 +78,9 @@ func TestAnErrorHasItsCodeAndNoToken(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
+			serve := func(*http.Request) (int, string) { return status, api.ErrNoRoom.Error() }
 			_, err := Open(ctx, Config{
-				Feeds: feeds("secret"), HTTP: &http.Client{Transport: edge(func(*http.Request) (int, string) { return status, "no" })},
+				Feeds: feeds("secret"), HTTP: &http.Client{Transport: edge(serve)},
 				Renew: func(context.Context) ([]string, error) { return feeds("secret"), nil },
 			})
 			if api.CodeOf(err) != want || strings.Contains(err.Error(), "secret") || errors.Is(err, context.DeadlineExceeded) != (status == 0) {

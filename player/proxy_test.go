@@ -1,29 +1,81 @@
 package player
 
 import (
+	"context"
+	"io"
 	"net/http"
+	"path"
+	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/wire/api"
 )
 
-// An ingress answers so while it has no ready backend.
-func TestAProxysNotFoundDoesNotEndAShow(t *testing.T) {
-	bug := knownbug.Expect(t, "A player gives up at a proxy's 404")
-	synctest.Test(t, func(t *testing.T) {
-		requests := 0
-		serve := func(*http.Request) (int, string) {
-			if requests++; requests == 1 {
-				return http.StatusNotFound, "default backend - 404"
-			}
-			return http.StatusOK, "#EXT-X-ENDLIST"
+// A proxy answers for an edge whose recording has three parts. It may replace any answer.
+type proxy func(file string, res *http.Response)
+
+func (p proxy) RoundTrip(r *http.Request) (*http.Response, error) {
+	res, err := edge(func(r *http.Request) (int, string) {
+		switch file := path.Base(r.URL.Path); file {
+		case "index.m3u8":
+			return http.StatusOK, `#EXT-X-PART:DURATION=0.5,URI="0.1.m4s"` + "\n0.m4s\n" +
+				`#EXT-X-PART:DURATION=0.5,URI="1.0.m4s",INDEPENDENT=YES` + "\n#EXT-X-ENDLIST\n"
+		case "init.mp4", "0.0.m4s", "0.1.m4s", "1.0.m4s":
+			return http.StatusOK, file + " "
 		}
-		if _, err := Open(t.Context(), Config{Feeds: feeds("0"), HTTP: &http.Client{Transport: edge(serve)}}); api.CodeOf(err) == api.NotFound {
-			bug.Errorf("%v", err)
-		} else if err != nil {
-			t.Error(err)
+		return http.StatusNotFound, "this feed has no such segment or part\n" // as 0.8.0 has it
+	}).RoundTrip(r)
+	p(path.Base(r.URL.Path), res)
+	return res, err
+}
+
+func (p proxy) expectWholeRecording(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		var got strings.Builder
+		player, err := Open(ctx, Config{Feeds: feeds("0"), HTTP: &http.Client{Transport: p}})
+		if err == nil {
+			err = player.Copy(ctx, &got)
+		}
+		if want := "init.mp4 0.0.m4s 0.1.m4s 1.0.m4s "; err != nil || got.String() != want {
+			t.Errorf("got %q, %v; want %q", &got, err, want)
 		}
 	})
+}
+
+func errorPage(status int) http.Response {
+	page := io.NopCloser(strings.NewReader("default backend - 404"))
+	return http.Response{StatusCode: status, Header: http.Header{"Content-Type": {"text/html; charset=utf-8"}}, Body: page}
+}
+
+// An ingress answers 404 while it has no ready backend, a firewall 403, and a captive portal 200.
+func TestAProxysOwnAnswerNeitherEndsAShowNorIsPlayed(t *testing.T) {
+	for _, status := range []int{http.StatusNotFound, http.StatusForbidden, http.StatusOK} {
+		for _, failing := range []string{"index.m3u8", "init.mp4", "0.1.m4s", "1.0.m4s"} {
+			requests := 0
+			proxy(func(file string, res *http.Response) {
+				if file == failing && requests < 5 {
+					requests, *res = requests+1, errorPage(status)
+				}
+			}).expectWholeRecording(t)
+		}
+	}
+}
+
+func TestAFeedEndsBehindAProxyThatHasItsOwnErrorPages(t *testing.T) {
+	proxy(func(_ string, res *http.Response) {
+		if res.StatusCode != http.StatusOK {
+			*res = errorPage(res.StatusCode)
+		}
+	}).expectWholeRecording(t)
+}
+
+func TestAnEdgesOwnDenialIsBelieved(t *testing.T) {
+	serve := func(*http.Request) (int, string) { return http.StatusNotFound, "there is no such room\n" } // as 0.8.0 has it
+	if _, err := Open(t.Context(), Config{Feeds: feeds("0"), HTTP: &http.Client{Transport: edge(serve)}}); api.CodeOf(err) != api.NotFound {
+		t.Errorf("the error is %v", err)
+	}
 }

@@ -1,6 +1,7 @@
 // Finding an edge that has a room's recording, and downloading it from there.
 
 import { Failure } from "./client/errors.js";
+import { isDenial, isPage } from "./client/player/edges.js";
 import { make, singly, trying } from "./page.js";
 
 // An edge that has not answered after the first of these is not given up, but the next is asked too. A long recording is slow to begin.
@@ -16,9 +17,11 @@ export async function askEdges(urls, request) {
   const ask = async (url) => {
     const signal = AbortSignal.any?.([answered.signal, AbortSignal.timeout(PATIENCE_MS)]) ?? AbortSignal.timeout(PATIENCE_MS);
     const response = await fetch(url, { ...request, cache: "no-store", signal });
-    if (response.status >= 500) throw new Error(`${url} answers ${response.status}`);
+    const failure = new Error(`${url} answers ${response.status}`);
+    if (response.status >= 500 || isPage(response)) throw failure;
     // A proxy may ignore a range, and send the whole file.
     const body = response.status === 200 ? await response.body?.cancel() : await response.text();
+    if (response.status === 404 && !isDenial(body)) throw failure;
     return { url, status: response.status, body };
   };
   const attempts = [];

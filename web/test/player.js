@@ -71,6 +71,23 @@ test("an answer that waits behind those that were given up is waited for in the 
   assert.equal(got.mock.callCount(), 1);
 });
 
+for (const [status, type] of [[404, "text/plain"], [404, "text/html"], [200, "text/html"]]) {
+  test(`a proxy's own ${status} in ${type} neither ends a show nor is played`, async (t) => {
+    const answers = [new Response("default backend - 404", { status, headers: { "Content-Type": type } }), new Response("media")];
+    t.mock.method(globalThis, "fetch", async () => answers.shift());
+    const edges = new Edges(["http://a"], "room", new Access(), new AbortController().signal);
+    assert.equal(await edges.get("0.m4s", (body) => new TextDecoder().decode(body)), "media");
+  });
+}
+
+test("an edge's own 404 is believed", async (t) => {
+  for (const body of ["there is no such room\n", "this feed has no such segment or part: the recording has 0 s\n"]) {
+    t.mock.method(globalThis, "fetch", async () => new Response(body, { status: 404 }));
+    const edges = new Edges(["http://a"], "room", new Access(), new AbortController().signal);
+    await assert.rejects(edges.get("0.m4s", String), { code: "not_found" });
+  }
+});
+
 test("a player that has run dry gives the smallest video up for sound, but only on a link that is too narrow for it", () => {
   for (const [rate, waited, video] of [[150e3, 3, false], [150e3, 1, true], [1e6, 3, true]]) {
     const [adapter, download] = [new Adapter([{ bandwidth: 75e3, video: false }, { bandwidth: 400e3, video: true }], 0), new Download()];

@@ -381,6 +381,8 @@ export class Player {
     const judge = setInterval(() => {
       const hopeless = this.#starved && this.#adapter.givesUpPicture(now() - asked, now());
       if (hopeless || this.#adapter.abandons(download, this.#buffered, now())) this.#moveTo(this.#next.segment);
+      // The feed has ended without this part. A proxy that has its own error pages hides the edge's word of that.
+      else if (!listed && this.playlist.ended && !this.#nextFile()) this.#interrupt();
     }, TICK_MS);
     try {
       const progress = (/** @type {number} */ received, /** @type {number} */ total) => download.note(now(), received, total);

@@ -23,6 +23,15 @@ export class NoFeed extends Failure {
 }
 
 /**
+ * Reports whether the body of a 404 is an edge's own. A proxy that has no edge may answer 404 too.
+ * The texts are those of internal/wire/api/denial.go. @param {string} body
+ */
+export const isDenial = (body) => /^(there is no such room|this feed has no such segment or part)/.test(body);
+
+/** Reports whether an answer is a proxy's page, or a captive portal's. No file of a feed is HTML. @param {Response} response */
+export const isPage = (response) => Boolean(response.headers.get("Content-Type")?.startsWith("text/html"));
+
+/**
  * Is told of a body's bytes as they come, and first of none, when its headers do.
  * @typedef {(received: number, total: number) => void} Progress
  */
@@ -142,12 +151,13 @@ export class Edges {
         const loser = new AbortController();
         pending.add(loser);
         const response = await fetch(this.url(file, edge), { signal: AbortSignal.any([signal, loser.signal]) }).catch(() => undefined);
+        const denied = response?.status === 404 && await response.text().then(isDenial, () => false);
         clearTimeout(hedge);
         pending.delete(loser);
-        if (response && (response.ok || [UNAUTHORIZED, NOT_LIVE].includes(response.status))) {
+        if (response && !isPage(response) && (response.ok || [UNAUTHORIZED, NOT_LIVE].includes(response.status))) {
           if (edge !== first) this.#inUse = edge;
           resolve(response);
-        } else if (response?.status === 404) reject(new NoFeed());
+        } else if (denied) reject(new NoFeed());
         else if (pending.size) return;
         else reject(new Error(`no edge has given ${file}`));
         for (const other of pending) other.abort();
