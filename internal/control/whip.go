@@ -166,7 +166,11 @@ func (e encoder) do(ctx context.Context, op room.Op, name string) *api.Error {
 // seat takes a seat, unless the speaker has one, and returns the relay's answer to the offer.
 func (e encoder) seat(ctx context.Context, name string, offer api.Offer) (string, *api.Error) {
 	// The relay will parse the offer in the same way, but by then a refusal would have taken a seat.
-	if _, err := rtc.ParseOffer(offer.SDP, rtc.Opus); err != nil {
+	parsed, err := rtc.ParseOffer(offer.SDP, rtc.Opus)
+	if err == nil {
+		err = parsed.CheckIngest()
+	}
+	if err != nil {
 		return "", badOffer(e.room, err)
 	}
 	began := time.Now()

@@ -50,6 +50,12 @@ func (s studio) expectSeated(want bool) {
 	}
 }
 
+func TestAWHIPOfferWithAFurtherSectionThatMaySendTakesNoSeat(t *testing.T) {
+	s := newStudio(t)
+	s.post(http.StatusBadRequest, "", strings.ReplaceAll(goodOffer, "a=recvonly", "a=sendrecv"))
+	s.expectSeated(false)
+}
+
 func TestTheEndOfAnOldSessionLeavesTheSeatToTheNewOne(t *testing.T) {
 	s := newStudio(t)
 	first, second := s.post(http.StatusCreated, "", goodOffer), s.post(http.StatusCreated, "", goodOffer)

@@ -104,7 +104,7 @@ func ParseOffer(text string, audio Codec) (*Offer, error) {
 			return nil, err
 		}
 	}
-	if err := o.Formats.checkKinds(); err != nil {
+	if err := cmp.Or(o.checkTracks(), o.Formats.checkKinds()); err != nil {
 		return nil, err
 	}
 	if o.Formats.SendTime != 0 {
