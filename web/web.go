@@ -8,7 +8,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
-	"strings"
+	"path"
 
 	"kiteline.dev/kiteline/internal/ledger"
 )
@@ -41,7 +41,7 @@ func Mount(mux *http.ServeMux, cell *ledger.Mirror, directory func() ledger.Dire
 		_ = json.NewEncoder(w).Encode(addressesOf(cell, directory()))
 	})
 	mux.Handle("GET /{$}", page("index"))
-	mux.Handle("GET /watch/{$}", http.RedirectHandler("/", http.StatusFound))
+	mux.HandleFunc("GET /watch/{$}", func(w http.ResponseWriter, _ *http.Request) { redirect(w, "../", http.StatusFound) })
 	for route, name := range map[string]string{"/watch/{room}": "watch", "/studio": "studio", "/status": "status"} {
 		mux.Handle("GET "+route, page(name))
 		mux.HandleFunc("GET "+route+"/{$}", dropTrailingSlash)
@@ -57,8 +57,14 @@ func page(name string) http.HandlerFunc {
 }
 
 func dropTrailingSlash(w http.ResponseWriter, r *http.Request) {
-	to := url.URL{Path: strings.TrimSuffix(r.URL.Path, "/"), RawQuery: r.URL.RawQuery}
-	http.Redirect(w, r, to.String(), http.StatusMovedPermanently)
+	to := url.URL{Path: "../" + path.Base(r.URL.Path), RawQuery: r.URL.RawQuery}
+	redirect(w, to.String(), http.StatusMovedPermanently)
+}
+
+// redirect leaves its target relative, as [http.Redirect] would not. A proxy may serve the pages under a path.
+func redirect(w http.ResponseWriter, to string, status int) {
+	w.Header().Set("Location", to)
+	w.WriteHeader(status)
 }
 
 // addresses are the service's public addresses. Those of the cell that serves the page come first.

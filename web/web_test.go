@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"regexp"
 	"strings"
 	"testing"
@@ -12,9 +13,16 @@ import (
 )
 
 func TestEachPageLoadsOnlyFilesOfThisRepository(t *testing.T) {
+	for _, prefix := range []string{"", "/shows"} {
+		checkPagesUnder(t, prefix)
+	}
+}
+
+// checkPagesUnder loads the pages as from behind a proxy that takes a prefix off each path.
+func checkPagesUnder(t *testing.T, prefix string) {
 	mux := http.NewServeMux()
 	Mount(mux, ledger.NewMirror(), func() ledger.Directory { return ledger.Directory{} })
-	site := httptest.NewServer(mux)
+	site := httptest.NewServer(http.StripPrefix(prefix, mux))
 	defer site.Close()
 	get := func(path string) (finalPath, body string) {
 		response, err := site.Client().Get(site.URL + path)
@@ -29,16 +37,20 @@ func TestEachPageLoadsOnlyFilesOfThisRepository(t *testing.T) {
 		return response.Request.URL.RequestURI(), string(text)
 	}
 	for _, page := range []string{"/", "/watch/room", "/studio", "/status"} {
-		_, html := get(page)
-		for _, script := range regexp.MustCompile(`src="([^"]*)"`).FindAllStringSubmatch(html, -1) {
-			if !regexp.MustCompile(`^/static/\w+\.js$`).MatchString(script[1]) {
-				t.Fatalf("%s loads %s, which a plain `go build` would lack", page, script[1])
+		_, html := get(prefix + page)
+		for _, file := range regexp.MustCompile(`(?:src|href)="([^":]*)"`).FindAllStringSubmatch(html, -1) {
+			loaded := (&url.URL{Path: prefix + page}).ResolveReference(&url.URL{Path: file[1]}).Path
+			if !regexp.MustCompile(`^` + prefix + `/static/[\w/]+\.(js|css|json)$`).MatchString(loaded) {
+				t.Fatalf("%s loads %s, which a plain `go build` would lack", prefix+page, file[1])
 			}
-			get(script[1])
+			get(loaded)
 		}
 	}
+	if got, _ := get(prefix + "/watch/"); got != prefix+"/" {
+		t.Errorf("a link with no room leads to %s", got)
+	}
 	for _, link := range []string{"/watch/room/?replay", "/studio/?a", "/status/?a"} {
-		if got, _ := get(link); got != strings.Replace(link, "/?", "?", 1) {
+		if got, _ := get(prefix + link); got != prefix+strings.Replace(link, "/?", "?", 1) {
 			t.Errorf("%s leads to %s", link, got)
 		}
 	}

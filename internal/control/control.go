@@ -180,7 +180,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	n.Mesh.Mux.Handle("GET "+bans.Path(n.Superblock().Cell), &s.bans)
 	n.Mesh.Mux.Handle("GET "+presence.OutcomePath, &s.presenceBoard)
 	n.Mesh.Mux.Handle("/v1/rooms/", routes) // An edge is a client for each of its RTMP encoders.
-	n.ServePublicUntil(ctx, s.signals.closed, routes)
+	n.ServePublicUntil(ctx, s.signals.closed, n.UnderPublicPath(routes))
 	s.awaitDispensable(ctx)
 	return nil
 }

@@ -164,7 +164,7 @@ func (s *hls) routes() http.Handler {
 	mux.HandleFunc("GET /watch/{room}", func(w http.ResponseWriter, r *http.Request) {
 		// The browser then fetches the playlists together with the player's scripts, and not a round trip after them.
 		if id := room.ID(r.PathValue("room")); id.Valid() {
-			const preload = "</live/%s/%s>; rel=preload; as=fetch; crossorigin"
+			const preload = "<../live/%s/%s>; rel=preload; as=fetch; crossorigin"
 			w.Header().Set("Link", fmt.Sprintf(preload+", "+preload, id, mainName, id, liveName))
 		}
 		pages.ServeHTTP(w, r)

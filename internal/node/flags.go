@@ -82,7 +82,7 @@ func (f *Flags) Validate() error {
 	if ip := net.ParseIP(f.Listen); f.Advertise == "" && ip != nil && ip.IsUnspecified() {
 		return errors.New("--listen names every address, so --advertise must say at which one others reach this node")
 	}
-	if _, ok := fetch.ParseURL(f.PublicURL, "http"); f.PublicURL != "" && !ok {
+	if _, ok := fetch.ParseURL(f.PublicURL, "http"); f.PublicURL != "" && !ok || strings.ContainsAny(f.PublicURL, "?#") {
 		return fmt.Errorf("--public-url must be like https://live.example.com, not %q", f.PublicURL)
 	}
 	if u, ok := fetch.ParseURL(f.S3, "http"); f.S3 != "" && (!ok || len(u.Path) < 2) {

@@ -6,8 +6,11 @@
 
 **Cause.** The pages ask for `/static/`, and WHIP's `Location` starts at the root too.
 
-**Not fixed, and not yet tried.** Make those relative. Refusing the path would break cells that serve only feeds and the API there.
+**Fix.** The pages' files, links and redirects are relative, and their scripts find the node's URL from their own. The node that an encoder reaches puts its public path before `Location`, and serves the session under that path too, for an encoder that came without the proxy.
 
-**Test.** `TestAPublicURLWithAPathIsRefusedOrServesThePages`, which is expected to fail.
+**Not chosen.** Refusing the path would break cells that serve only feeds and the API there. A relative `Location` is valid, but a client that appends it to the API's origin would break in cells with no path.
+Taking the path off every request at the node would be ambiguous for one such as `/live`.
+
+**Test.** `TestEachPageLoadsOnlyFilesOfThisRepository` in web, and `TestAWHIPSessionsLocationIsUnderThePublicURLsPath` in internal/node.
 
 **Role.** Clients.

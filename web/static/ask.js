@@ -3,7 +3,7 @@
 import { Control } from "./client/control.js";
 import { Room } from "./client/room.js";
 import { readToken } from "./client/tokens.js";
-import { cell, link, remembered, say, singly, trying, ui } from "./page.js";
+import { base, cell, link, remembered, say, singly, trying, ui } from "./page.js";
 
 // The ask that waits for the host's answer. Only its token can take the seat, so it must outlive a reload.
 const kept = remembered(`ask ${location.pathname.split("/").pop()}`);
@@ -14,7 +14,7 @@ async function askForSeat() {
   const ask = (kept.ask ??= { token: (await new Control(cell, link.get("token")).ask(name)).token, name });
   ui.asked.textContent = "The host has been asked. Keep watching: you will be taken to the studio when they accept.";
   const answer = await awaitAnswer(new Control(cell, ask.token)).finally(() => ([kept.ask, ui.asked.textContent] = [undefined, ""]));
-  if (answer === "accepted") location.href = `/studio#${new URLSearchParams(ask)}`;
+  if (answer === "accepted") location.href = `${base}/studio#${new URLSearchParams(ask)}`;
   else say(answer === "ended" ? "The show has ended." : "The host has no seat for you this time.");
 }
 

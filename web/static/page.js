@@ -13,8 +13,11 @@ export const link = new URLSearchParams(location.hash.slice(1));
 // A browser does not load a page again for a link that differs only there.
 addEventListener("hashchange", () => location.reload());
 
+/** The URL of the node that serves this page, with no slash at its end. A proxy may give it a path. */
+export const base = new URL("..", import.meta.url).href.slice(0, -1);
+
 /** The public addresses of the service's control nodes and edges, those of this page's cell first. */
-export const cell = await persistently(() => Directory.load(location.origin));
+export const cell = await persistently(() => Directory.load(base));
 
 /** Repeats a step that the page cannot do without until it succeeds, and says so meanwhile. */
 export async function persistently(step) {

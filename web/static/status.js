@@ -2,7 +2,7 @@
 // own. The page adds only what no node can see: whether the nodes' public addresses answer a browser.
 
 import { Service } from "./client/service.js";
-import { cell, explain, link, make, redraw, say, setText, ui } from "./page.js";
+import { base, cell, explain, link, make, redraw, say, setText, ui } from "./page.js";
 
 const LOOK_MS = 500;
 // The service lists so many rooms of each cell.
@@ -123,7 +123,7 @@ function feedCell({ feed, behind_s: behind }) {
 function drawRooms({ status: { rooms }, nodes, capacity }) {
   // A control node serves the watch page too, which then waits for an edge.
   const serving = nodes.filter((node) => isPublic(node) && !failedProbes.get(node.url));
-  const origin = (serving.find(({ role, state }) => role === "edge" && state === "up") ?? serving[0])?.url ?? location.origin;
+  const origin = (serving.find(({ role, state }) => role === "edge" && state === "up") ?? serving[0])?.url ?? base;
   const isSample = rooms.length >= ROOMS_LISTED && rooms.length < capacity.rooms;
   setText(ui.sampled, isSample ? `${rooms.length} of the ${capacity.rooms.toLocaleString()} are listed.` : "");
   redraw(ui.rooms, rooms.map((room) => {

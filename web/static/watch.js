@@ -2,7 +2,7 @@
 // token as #viewer=. One that holds an audience's token as #token= also lets the viewer ask for a seat.
 
 import { Player } from "./client/player.js";
-import { cell, explain, link, persistently, rescueFocus, say, setText, ui } from "./page.js";
+import { base, cell, explain, link, persistently, rescueFocus, say, setText, ui } from "./page.js";
 import { downloadsRecording } from "./recording.js";
 
 const BADGES = {
@@ -22,8 +22,8 @@ const LAST_S = 4;
 
 const room = location.pathname.split("/").pop();
 // A control node serves this page too, but no feed.
-const isAtControl = () => [...cell.control, ...cell.fallback].includes(location.origin);
-const knownEdges = () => [...new Set(isAtControl() ? cell.edges : [location.origin, ...cell.edges])];
+const isAtControl = () => [...cell.control, ...cell.fallback].includes(base);
+const knownEdges = () => [...new Set(isAtControl() ? cell.edges : [base, ...cell.edges])];
 await persistently(async () => knownEdges().length > 0 || cell.renew().then(() => Promise.reject(new Error("no edge is known"))));
 const replay = new URLSearchParams(location.search).has("replay");
 const player = new Player(ui.feed, knownEdges(), room, { replay, token: link.get("viewer") ?? undefined });

@@ -1,7 +1,7 @@
 // What the studio's parts share.
 
 import { Control, HOST, Room } from "../client/kiteline.js";
-import { cell, link, remembered } from "../page.js";
+import { base, cell, link, remembered } from "../page.js";
 import { askEdges } from "../recording.js";
 
 export const session = {
@@ -19,7 +19,7 @@ export const kept = remembered("studio");
 export const ownRole = () => session.room.roleOf(session.control.speaker);
 export const isHost = () => ownRole() === "host";
 export const nameOf = ({ name, speaker }) => name || (speaker === HOST ? "Host" : `Guest ${speaker - HOST}`);
-export const studioLink = (token) => `${location.origin}/studio#token=${token}`;
+export const studioLink = (token) => `${base}/studio#token=${token}`;
 
 const LINKS_KEPT = 5;
 
@@ -74,6 +74,6 @@ export async function viewersLinks() {
   const urlsWith = (token) => (file) => cell.edges.map((edge) => `${edge}${token ? `/t/${token}` : ""}/live/${control.room}/${file}`);
   session.private ??= (await askEdges(urlsWith()("main.m3u8"))).status === 401;
   const { token, expires } = session.private ? await control.viewerToken() : {};
-  const watch = `${cell.edges[0] ?? location.origin}/watch/${control.room}${token ? `#viewer=${token}` : ""}`;
+  const watch = `${cell.edges[0] ?? base}/watch/${control.room}${token ? `#viewer=${token}` : ""}`;
   return { watch, urls: urlsWith(token), expires };
 }
