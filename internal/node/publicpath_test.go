@@ -26,7 +26,7 @@ func TestAWHIPSessionsLocationIsUnderThePublicURLsPath(t *testing.T) {
 }
 
 func TestAPublicURLWithAQueryOrAFragmentIsRefused(t *testing.T) {
-	for url, valid := range map[string]bool{"https://example.com/shows": true, "https://example.com/?a": false, "https://example.com#a": false} {
+	for url, valid := range map[string]bool{"https://a.example/shows": true, "https://a.example/?a": false, "https://a.example#a": false} {
 		if err := (&Flags{Port: 7000, PublicURL: url}).Validate(); (err == nil) != valid {
 			t.Errorf("%s: %v", url, err)
 		}
