@@ -6,13 +6,13 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 | role | open | limits | closed |
 |---|---|---|---|
-| [Relay](#relay) | 14 | 6 | 131 |
+| [Relay](#relay) | 13 | 6 | 132 |
 | [Mixer](#mixer) | 4 | 1 | 68 |
 | [Control](#control) | 9 | 1 | 149 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
 | [Store](#store) | 0 | 2 | 79 |
 | [Edge](#edge) | 2 | 1 | 42 |
-| [Clients](#clients) | 4 | 0 | 50 |
+| [Clients](#clients) | 2 | 0 | 52 |
 | [Operation](#operation) | 0 | 0 | 25 |
 | [Tests](#tests) | 5 | 0 | 20 |
 
@@ -26,7 +26,6 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A relay let a room go in the midst of a backlog](a-relay-let-go-amid-a-backlog.md)
 - [A relay that missed a return to the air saved nothing from after it](a-relay-missed-a-return.md)
 - [A revocation was acknowledged before the relay's loop woke](a-revocation-was-acknowledged-before-its-loop-woke.md)
-- [An offer's second audio or video track is dropped in silence](a-second-track-is-dropped-in-silence.md)
 - [An overloaded relay lost speech, and nothing counted it](an-overloaded-relay-lost-speech.md)
 - [FFmpeg over WHIP freezes on a lossy link if it sends few packets](ffmpeg-is-sent-more-than-it-reads.md)
 - [Firefox put a picture from under a mute in the recording](firefox-recorded-a-picture-from-under-a-mute.md)
@@ -98,6 +97,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A relay that got a room back dropped a stalled link's speech](a-room-that-came-back-lost-a-backlog.md)
 - [A room's end made speakers move, and muted frames reached the quarantine](a-rooms-end-made-speakers-move.md)
 - [A round trip between two visits to the standby let a mute out](a-round-trip-between-two-visits-let-a-mute-out.md)
+- [An offer's second audio or video track is dropped in silence](a-second-track-is-dropped-in-silence.md)
 - [A sender's backlog passed for speech from after an unmute](a-senders-backlog-passed-for-new.md)
 - [A sender's clock dated muted speech before the mute](a-senders-clock-dated-muted-speech-before-the-mute.md)
 - [A show that went live while its relays were cut off was only in the quarantine](a-show-that-went-live-in-a-cut-was-quarantined.md)
@@ -638,8 +638,6 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 **Open**
 
 - [Over HTTP/2, a player on a narrow link froze and never fell back to sound](a-player-froze-on-a-narrow-link.md)
-- [A player gives up at a proxy's 404](a-player-gives-up-at-a-proxys-404.md)
-- [The pages do not load under a public URL with a path](the-pages-ignore-a-public-urls-path.md)
 - [On full cores, viewers never showed the current picture](viewers-on-full-cores-fell-behind.md)
 
 **Closed**
@@ -660,6 +658,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A paused player started by itself](a-paused-player-started-by-itself.md)
 - [A picture that was turned off came back](a-picture-that-was-off-came-back.md)
 - [A speaker with a platform still needed workers from blobs](a-platform-still-needed-blob-workers.md)
+- [A player gives up at a proxy's 404](a-player-gives-up-at-a-proxys-404.md)
 - [A player took its own change to sound for the viewer's pause](a-player-took-its-own-pause-for-the-viewers.md)
 - [A player without Media Source Extensions stopped at its first token's expiry](a-player-without-mse-never-renewed-its-token.md)
 - [A poster kept a video with no size at 360p](a-poster-kept-a-video-small.md)
@@ -686,6 +685,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [The JavaScript client repeated an old unmute after a sleep](the-javascript-client-repeated-a-change.md)
 - [The lobby said that a guest would not be seen, and put them on air](the-lobby-put-a-guest-on-air-unwarned.md)
 - [A browser without signaling played a seat's next speaker under the last one's name](the-next-speaker-played-under-the-last-name.md)
+- [The pages do not load under a public URL with a path](the-pages-ignore-a-public-urls-path.md)
 - [The pages misled, or gave bare words](the-pages-misled-or-gave-bare-words.md)
 - [The studio came back with a token that had been replaced](the-studio-forgot-its-renewed-token.md)
 - [The studio forgot switches and names, and ignored a new link](the-studio-forgot-switches-names-and-links.md)
