@@ -23,6 +23,13 @@ func (p placement) run(binary string, isolate, cpus []string) result {
 	if err != nil {
 		return result{test: p.test, err: err}
 	}
+	var host *thief
+	if *steal > 0 && p.class == exclusive {
+		if host, err = newThief(own, *steal); err != nil {
+			return result{test: p.test, err: err}
+		}
+		isolate = slices.Concat(host.wrapper(), isolate)
+	}
 	var output strings.Builder
 	command := slices.Concat([]string{"--cpu-list", strings.Join(own, ",")}, isolate, p.command(binary, files))
 	cmd, began := exec.Command("taskset", command...), time.Now()
@@ -34,7 +41,7 @@ func (p placement) run(binary string, isolate, cpus []string) result {
 	if *record {
 		sampled = sampleCPU(cmd.Process.Pid)
 	}
-	conditions := p.accompany(cmd.Process.Pid, own)
+	conditions := p.accompany(cmd.Process.Pid, own, host)
 	err = cmd.Wait()
 	cpu := max(cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime(), sampled())
 	r := result{test: p.test, took: time.Since(began), cpu: cpu, output: output.String(), conditions: conditions(), err: err}
@@ -77,10 +84,11 @@ func (p placement) command(binary, files string) []string {
 }
 
 // accompany watches the load of a test's cores, and in a soak pauses its processes, until conditions is called.
-func (p placement) accompany(pid int, cpus []string) (conditions func() []string) {
+// If there is a thief, it steals meanwhile.
+func (p placement) accompany(pid int, cpus []string, host *thief) (conditions func() []string) {
 	ctx, stop := context.WithCancel(context.Background())
 	var jobs sync.WaitGroup
-	var load, pauses string
+	var load, pauses, spells string
 	jobs.Go(func() { load = watchLoad(ctx, pid, cpus) })
 	if *soak {
 		longest := longestPause
@@ -91,12 +99,18 @@ func (p placement) accompany(pid int, cpus []string) (conditions func() []string
 			pauses = fmt.Sprintf("the soak made %d pauses of up to %v", pauseAtRandom(ctx, pid, longest), longest)
 		})
 	}
+	if host != nil {
+		jobs.Go(func() { spells = host.steal(ctx) })
+	}
 	return func() []string {
 		stop()
 		jobs.Wait()
 		lines := []string{load}
 		if *soak {
 			lines = append(lines, pauses)
+		}
+		if host != nil {
+			lines = append(lines, spells)
 		}
 		if p.seed != 0 {
 			lines = append(lines, fmt.Sprint("it ran with KITELINE_SEED=", p.seed))
