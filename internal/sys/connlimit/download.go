@@ -6,6 +6,10 @@ import (
 	"time"
 )
 
+// downloadUnsent is how many bytes of a download the kernel may hold beyond TCP's window. Its default is 4 MB, which the
+// handler would read from the stores for each client that reads nothing, ahead of the clients that do.
+const downloadUnsent = 128 << 10
+
 // AdmitDownload counts a long response among the pool's. It may be evicted, and
 // its writes then fail, unless it calls progress now and then. The handler must call release before it returns.
 func (p *Pool) AdmitDownload(w http.ResponseWriter, r *http.Request) (progress, release func()) {
@@ -16,7 +20,13 @@ func (p *Pool) AdmitDownload(w http.ResponseWriter, r *http.Request) (progress, 
 		conn.Progress(Anonymous)
 		deadline.renew()
 	}
-	return progress, func() { deadline.detach(); slot.Release() }
+	limitUnsent := func(bytes int) {
+		if conn != nil && conn.socket != nil && r.ProtoMajor == 1 { // HTTP/2 has a limit of its own for the whole connection.
+			LimitUnsent(conn.socket, bytes)
+		}
+	}
+	limitUnsent(downloadUnsent)
+	return progress, func() { deadline.detach(); slot.Release(); limitUnsent(0) }
 }
 
 // A writeDeadline lets another goroutine interrupt a response that is blocked in a write.

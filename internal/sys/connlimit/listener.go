@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"kiteline.dev/kiteline/internal/sys/poll"
@@ -79,16 +80,19 @@ func (l listener) Accept() (net.Conn, error) {
 
 type resettable interface {
 	net.Conn
+	syscall.Conn
 	SetLinger(seconds int) error
 }
 
 func (l listener) admit(conn resettable) *Slot {
 	remote, _ := conn.RemoteAddr().(*net.TCPAddr)
 	source := Source{Network(remote.AddrPort().Addr()), l.Addr().(*net.TCPAddr).AddrPort().Port()}
-	return l.pool.Admit(source, func() {
+	slot := l.pool.Admit(source, func() {
 		_ = conn.SetLinger(0) // A reset also frees whatever the kernel has queued for the client.
 		_ = conn.Close()
 	})
+	slot.socket = conn
+	return slot
 }
 
 // A polledConn is to a [poll.Conn] what a [Conn] is to a TCP connection.

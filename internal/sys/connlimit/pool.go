@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -68,6 +69,7 @@ type Slot struct {
 	pool     *Pool
 	source   Source
 	evict    func()
+	socket   syscall.Conn // It is nil unless a listener has admitted the holder.
 	trust    atomic.Int32
 	progress atomic.Int64 // A time.Duration since pool.created.
 }

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/sys/unix"
 
+	"kiteline.dev/kiteline/internal/sys/connlimit"
 	"kiteline.dev/kiteline/internal/sys/cork"
 )
 
@@ -46,10 +46,7 @@ func newOutput(socket net.Conn, timeout time.Duration) *output {
 
 func (o *output) limitUnsent(bytes int) {
 	if tcp, ok := o.raw().(syscall.Conn); ok {
-		if raw, err := tcp.SyscallConn(); err == nil {
-			// Without it, a player on a slow link only changes rendition later.
-			_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
-		}
+		connlimit.LimitUnsent(tcp, bytes)
 	}
 }
 
