@@ -15,7 +15,9 @@ import (
 
 const (
 	// A spell of steal lasts stealSpell. The calm before each lasts up to longestCalm.
-	stealSpell, longestCalm = 4 * time.Second, 16 * time.Second
+	stealSpell, longestCalm = 4 * time.Second, 12 * time.Second
+	// longestHoldup is the longest time for which the hosts that we have met held a core up at a stretch.
+	longestHoldup = 90 * time.Millisecond
 	// statTick is the unit of the times in /proc/stat.
 	statTick = 10 * time.Millisecond
 )
@@ -57,7 +59,7 @@ func (t *thief) steal(ctx context.Context) string {
 	}
 	var spells []string
 	for t.pass(ctx, rand.N(longestCalm), 0) {
-		process, err := hog.Start(cores, hog.Load{Share: t.share, Bursty: true, Seed: rand.Uint64()})
+		process, err := hog.Start(cores, hog.Load{Share: t.share, Bursty: true, Together: true, Longest: longestHoldup, Seed: rand.Uint64()})
 		if err != nil {
 			return err.Error()
 		}

@@ -97,13 +97,14 @@ func Assist() {
 	}
 	// All threads are in place before any spins: a spinning thread would not yield to the Go runtime's setup of the next.
 	placed, begin := make(chan error), make(chan struct{})
+	var start int64
 	for _, core := range j.Cores {
 		times := j.Load.on(core)
 		go func() {
 			runtime.LockOSThread()
 			placed <- errors.Join(realTime(), proc.PinThread([]int{core}))
 			<-begin
-			spin(times)
+			spin(times, start)
 		}()
 		if err := <-placed; err != nil {
 			fmt.Print(err)
@@ -112,14 +113,15 @@ func Assist() {
 	}
 	fmt.Print(ready)
 	os.Stdout.Close()
+	start = monotonic()
 	close(begin)
 	select {}
 }
 
 // spin keeps the core at the times of its schedule, for ever. It makes only raw system calls, which give the Go scheduler
 // no point at which to take the thread away.
-func spin(s schedule) {
-	for from, until := s.next(monotonic()); ; from, until = s.next(until) {
+func spin(s schedule, start int64) {
+	for from, until := s.next(start); ; from, until = s.next(until) {
 		for t := unix.NsecToTimespec(from); monotonic() < from; {
 			_, _, _ = syscall.RawSyscall6(unix.SYS_CLOCK_NANOSLEEP, unix.CLOCK_MONOTONIC, unix.TIMER_ABSTIME, uintptr(unsafe.Pointer(&t)), 0, 0, 0)
 		}

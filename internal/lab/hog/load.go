@@ -1,6 +1,7 @@
 package hog
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 )
@@ -21,6 +22,11 @@ type Load struct {
 	Bursty bool
 	// Seed decides the bursts.
 	Seed uint64
+	// Together has the bursts take all cores at the same moments, so that the kernel cannot move a thread out of their way.
+	// It cannot move one from a core that a host has stolen either.
+	Together bool
+	// Longest is the length of the longest burst, if that is not to be longestBurst.
+	Longest time.Duration
 }
 
 // A schedule gives the times at which a load takes one core. They are nanoseconds of the monotonic clock.
@@ -30,6 +36,9 @@ type schedule struct {
 }
 
 func (l Load) on(core int) schedule {
+	if l.Together {
+		core = 0
+	}
 	return schedule{l, rand.New(rand.NewPCG(l.Seed, uint64(core)))}
 }
 
@@ -40,7 +49,8 @@ func (s schedule) next(after int64) (from, until int64) {
 		return from, from + int64(s.Share*float64(period))
 	}
 	const ms = float64(time.Millisecond)
-	meanPause := (shortestBurst + longestBurst) / 2.0 * ms * (1 - s.Share) / s.Share
+	longest := cmp.Or(float64(s.Longest)/ms, longestBurst)
+	meanPause := (shortestBurst + longest) / 2.0 * ms * (1 - s.Share) / s.Share
 	from = after + int64(s.random.ExpFloat64()*meanPause)
-	return from, from + int64((shortestBurst+s.random.Float64()*(longestBurst-shortestBurst))*ms)
+	return from, from + int64((shortestBurst+s.random.Float64()*(longest-shortestBurst))*ms)
 }

@@ -22,7 +22,11 @@ func taken(t *testing.T, l Load, core int) (busy []bool) {
 }
 
 func TestBurstsTakeTheirShareOfEachCoreApart(t *testing.T) {
-	for _, l := range []Load{{0.05, true, 1}, {0.2, true, 2}, {0.9, true, 3}, {1, true, 4}, {Share: 0.25}, {Share: 1}} {
+	for _, l := range []Load{
+		{Share: 0.05, Bursty: true, Seed: 1}, {Share: 0.2, Bursty: true, Seed: 2}, {Share: 0.9, Bursty: true, Seed: 3},
+		{Share: 1, Bursty: true, Seed: 4}, {Share: 0.7, Bursty: true, Seed: 5, Together: true, Longest: 20 * time.Millisecond},
+		{Share: 0.25}, {Share: 1},
+	} {
 		first, second := taken(t, l, 0), taken(t, l, 1)
 		var one, both float64
 		for at := range first {
@@ -34,7 +38,7 @@ func TestBurstsTakeTheirShareOfEachCoreApart(t *testing.T) {
 			}
 		}
 		wantBoth := l.Share
-		if l.Bursty {
+		if l.Bursty && !l.Together {
 			wantBoth *= l.Share
 		}
 		if math.Abs(one-l.Share) > 0.01 || math.Abs(both-wantBoth) > 0.01 {
