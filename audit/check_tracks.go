@@ -185,17 +185,23 @@ func checkInStep(_ *record, room *roomRecord, v *result) {
 		}
 		var worst packet
 		var off time.Duration
+		var late []lateness
 		for _, p := range t.Sound {
 			n := slices.IndexFunc(room.Segments, func(s segment) bool { return s.Captured <= p.Sent && p.Sent < s.Captured+time.Second })
 			if n < 0 {
 				continue
 			}
-			if d := (p.Got - moment(n)*time.Second - (p.Sent - room.Segments[n].Captured)).Abs(); d > off {
+			d := (p.Got - moment(n)*time.Second - (p.Sent - room.Segments[n].Captured)).Abs()
+			if d > off {
 				worst, off = p, d
+			}
+			if d > limit {
+				late = append(late, lateness{p.Sent, d - limit})
 			}
 		}
 		v.require(off <= limit, "what speaker %d said at %s is %v out of step with the feed", t.Speaker, clock(worst.Sent), off)
 		v.measure("furthest", off)
+		v.blameTime(late)
 	}
 }
 

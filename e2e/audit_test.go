@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 //e2e:cores 4
@@ -36,6 +37,40 @@ func needLoopDevices(t *testing.T) {
 	}
 }
 
+// A drillOutcome is what the audit's checks have found. Its moments count from Began.
+type drillOutcome struct {
+	Began   time.Time
+	Failure string
+	Results map[string]struct {
+		Checked, OnlyLate int
+		Broken            []string
+		Late              []struct{ At, By time.Duration }
+	}
+}
+
+// lateByTheHost reports whether a drill has found nothing but saved speech that is late or out of place, each time by no more
+// than the host stole just then. That shows the known bug.
+func (o drillOutcome) lateByTheHost(t *testing.T) bool {
+	var findings []string
+	for _, r := range o.Results {
+		if findings = append(findings, r.Broken...); len(r.Broken) > r.OnlyLate {
+			return false
+		}
+		for _, late := range r.Late {
+			// The steal may have begun to hold the speech up just after its capture.
+			if at := o.Began.Add(late.At); late.By > stolenBetween(at.Add(-late.By), at.Add(late.By+time.Second)) {
+				t.Logf("at %v the audit found %v more than it allows, which the host's steal does not explain", late.At, late.By)
+				return false
+			}
+		}
+	}
+	if o.Failure != "" || findings == nil {
+		return false
+	}
+	lateByTheHost(t).Errorf("%q", findings)
+	return true
+}
+
 // runDrill runs a short drill of the audit. No check may fail, and the named ones must have had cases to look at.
 func runDrill(t *testing.T, drill string, checks ...string) {
 	// The firewall knows each node by a group of its own, and a user namespace has only one.
@@ -55,13 +90,11 @@ func runDrill(t *testing.T, drill string, checks ...string) {
 		}
 	})
 	code, output := runToEnd(t, exec.CommandContext(t.Context(), audit, args...))
-	if code != 0 {
+	var outcome drillOutcome
+	text, err := os.ReadFile(path)
+	if err != nil || json.Unmarshal(text, &outcome) != nil || code != 0 && !outcome.lateByTheHost(t) {
 		t.Fatal(output)
 	}
-	var outcome struct {
-		Results map[string]struct{ Checked int }
-	}
-	check(json.Unmarshal(must(os.ReadFile(path)), &outcome))
 	for _, name := range checks {
 		if outcome.Results[name].Checked == 0 {
 			t.Errorf("%s had nothing to look at:\n%s", name, output)

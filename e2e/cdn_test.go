@@ -54,9 +54,7 @@ func TestTheFeedIsUnderFourSecondsBehindThroughVarnish(t *testing.T) {
 	p := play(t, fmt.Sprintf("%s/live/%s/index.m3u8", cdn, c.demo), cdn+"/static/cell.json")
 	p.watchFor(5 * time.Second)
 	c.kill("edge-0")
-	if s := p.watchFor(5 * time.Second); s.MostBehindMS >= 4000 {
-		t.Errorf("it was %.0f ms behind", s.MostBehindMS)
-	}
+	p.expectUnderFourSecondsBehind(p.watchFor(5 * time.Second))
 
 	// Varnish names two requests when it answers one with what another fetched.
 	part := fmt.Sprintf("%s/live/%s/1.0.m4s", cdn, c.demo)

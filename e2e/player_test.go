@@ -12,7 +12,10 @@ import (
 )
 
 // A player is hls.js with its default settings, and a record of what it showed.
-type player struct{ *browser }
+type player struct {
+	*browser
+	began time.Time
+}
 
 // A showing is what a player has done since its first picture.
 type showing struct {
@@ -40,7 +43,7 @@ func (b *browser) load(script string) {
 
 func play(t *testing.T, playlist, page string) player {
 	t.Helper()
-	p := player{openBrowser(t, page)}
+	p := player{openBrowser(t, page), time.Now()}
 	p.load("hls.js/dist/hls.min.js")
 	eval[any](p.browser, `
 		const video = Object.assign(document.createElement("video"), {autoplay: true});
@@ -86,14 +89,23 @@ func (p player) watchFor(d time.Duration) showing {
 	return s
 }
 
+// expectUnderFourSecondsBehind fails if the player has ever been further behind.
+func (p player) expectUnderFourSecondsBehind(s showing) {
+	p.t.Helper()
+	if !inTime(p.t, p.began, millis(s.MostBehindMS), 4*time.Second-time.Nanosecond) {
+		p.t.Errorf("it was %.0f ms behind", s.MostBehindMS)
+	}
+}
+
+func millis(ms float64) time.Duration { return time.Duration(ms * float64(time.Millisecond)) }
+
 //e2e:quick
 //e2e:cores 6
 func TestAStockPlayerIsUnderFourSecondsBehind(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
-	if s := c.watch(c.demo).watchFor(10 * time.Second); s.MostBehindMS >= 4000 {
-		t.Errorf("it was %.0f ms behind", s.MostBehindMS)
-	}
+	p := c.watch(c.demo)
+	p.expectUnderFourSecondsBehind(p.watchFor(10 * time.Second))
 }
 
 //e2e:cores 6

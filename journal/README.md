@@ -205,6 +205,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Races in the tests](races-in-the-tests.md): what reading them and delaying their goroutines found, and why hls.js holds at the death of its edge.
 - [Sharing cores](sharing-cores.md): which tests need cores of their own, and what each step toward a suite of 20 minutes gained.
 - [CI on eight cores](ci-on-eight-cores.md): how the whole suite fits a small machine, with no test taken out.
+- [Lateness under steal](lateness-under-steal.md): what a test may accept when the host takes its cores.
 - [Bounds on known bugs](bounds-on-known-bugs.md): what the tests that are expected to fail used to let pass, and the figures behind each bound.
 - [Faults come from outside](faults-from-outside.md) the nodes.
 - [Regions in the lab](regions-in-the-lab.md), and what one relay a room does across an ocean.

@@ -113,3 +113,5 @@ It was [23% before](../chance-in-virtual-time.md#margins) the relay [stopped res
 - `TestTheLedgerDoesWithoutALeaderWhoseDiskHangs`, `TestTheOnlyMixerIsReplacedInAnOutageWithoutAHole`, `TestTheStudioLearnsOfANewEdge`
 - `TestTheStudioOutlivesTheReplacementOfEveryMember`, `TestVideoThatIsOffForAWhileWithNoMixerIsNotRecordedMeanwhile`, `TestVideoThatIsTurnedOffWithNoMixerIsRecordedUpToThen`
 - `TestWhatIsSaidOutlivesTheRelayThoughTheRoomEndsAtOnce`, `TestWhatIsSaidWithNoMixerOutlivesTheRelay`
+
+## Under steal
