@@ -11,7 +11,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 | [Control](#control) | 9 | 1 | 149 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
 | [Store](#store) | 0 | 2 | 79 |
-| [Edge](#edge) | 2 | 1 | 42 |
+| [Edge](#edge) | 2 | 1 | 43 |
 | [Clients](#clients) | 2 | 0 | 52 |
 | [Operation](#operation) | 0 | 0 | 25 |
 | [Tests](#tests) | 5 | 0 | 20 |
@@ -629,6 +629,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [Replays at another cell's edge stalled its live feeds](replays-stalled-another-cells-live-feeds.md)
 - [RTMP tracks whose timestamps started apart were withheld, or out of step](rtmp-tracks-that-started-apart.md)
 - [Shaka Player showed no live frame](shaka-showed-no-live-frame.md)
+- [Unread downloads kept the next one waiting](unread-downloads-kept-the-next-one-waiting.md)
 - [Each unread download made Varnish hold a whole recording](varnish-held-unread-downloads.md)
 - [Viewers who kept coming kept an old way to another cell in use](viewers-kept-an-old-upstream-in-use.md)
 - [Viewers were miscounted](viewers-were-miscounted.md)
