@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"kiteline.dev/kiteline/internal/format"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // IdentityKey holds the ledger's [Identity].
@@ -65,6 +66,9 @@ type Superblock struct {
 	Peer StorePeer `json:"peer,omitzero"`
 	// Audited is the zoning under which a store has found, or copied, every pack that belongs on it. See [format.ZoneQuorums].
 	Audited Zoning `json:"audited,omitempty"`
+	// Renewed is when a store last got a new HighWaterMark. It shows a recovery which disks are older than the rest.
+	// Like Audited, it is written only from [format.ZoneQuorums] on.
+	Renewed clock.Time `json:"renewed,omitempty"`
 	// Zone is from the node's flags. It is only in the copy that a node gives to its peers.
 	Zone string `json:"zone,omitempty"`
 	// Seal shows which secret the node had. It is only in a bucket's shared superblock, where no handshake shows that.

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/sys/fetch"
@@ -88,7 +89,7 @@ func (n *Node) bind(ctx context.Context) error {
 			err = n.Ledger.Bind(ctx)
 		}
 		if log.verdict(err); err == nil {
-			log.saved(n.folder.save(n.Ledger.Superblock()))
+			log.saved(n.folder.save(n.dated(n.Ledger.Superblock())))
 			return nil
 		}
 		pause := superblockInterval / 20
@@ -149,13 +150,23 @@ func (n *Node) keepSuperblock(ctx context.Context) {
 
 // currentSuperblock returns what the node's folder should remember.
 func (n *Node) currentSuperblock() ledger.Superblock {
-	superblock, saved := n.Ledger.Superblock(), n.Superblock()
+	superblock, saved := n.dated(n.Ledger.Superblock()), n.Superblock()
 	superblock.Stores, superblock.Roster, superblock.Peer = saved.Stores, saved.Roster, saved.Peer
 	if stores := n.Mirror.Nodes(ledger.Store); len(stores) > 0 { // The mirror starts empty.
 		superblock.Stores, superblock.Roster, superblock.Peer = len(stores), ledger.RosterOf(stores), n.peerAmong(stores)
 		if superblock.Audited != "" && superblock.Audited != ledger.ZoningOf(stores) {
 			superblock.Audited = "" // A recovery would take it for the cell's last zoning.
 		}
+	}
+	return superblock
+}
+
+// dated returns a superblock that is about to be saved, with its [ledger.Superblock.Renewed].
+func (n *Node) dated(superblock ledger.Superblock) ledger.Superblock {
+	saved := n.Superblock()
+	superblock.Renewed = saved.Renewed
+	if n.Role == ledger.Store && superblock.Format >= format.ZoneQuorums && superblock.HighWaterMark != saved.HighWaterMark {
+		superblock.Renewed = n.Clock.Now()
 	}
 	return superblock
 }

@@ -102,6 +102,7 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 // A pack is on two stores at least, so one may be absent or empty. Two may be empty if none is absent: that is
 // how a backup is restored, and a store is backed up only when it has all of its share.
 // All the stores of one zone may be absent or empty, if the others have been audited under the cell's last zoning.
+// A store that is out of date stands in for no absent one.
 func (r *recovery) countStores(ctx context.Context) error {
 	if r.storage != ledger.OnDisks {
 		return nil
@@ -118,7 +119,8 @@ func (r *recovery) countStores(ctx context.Context) error {
 	}
 	latest := r.latestSuperblock()
 	absent, filled, empty := slices.Clone(r.absent), len(withPacks), len(r.sources)-len(withPacks)
-	r.sparesZone = r.needsNoMoreStores(withPacks)
+	current, outdated := r.splitOutdated(withPacks)
+	r.sparesZone = r.needsNoMoreStores(current)
 	if unnamed := latest.Stores - len(r.sources) - len(absent); unnamed > 0 {
 		absent = append(absent, slices.Repeat([]string{"one that --store does not name"}, unnamed)...)
 	}
@@ -126,9 +128,12 @@ func (r *recovery) countStores(ctx context.Context) error {
 	empty = min(empty, max(latest.Stores, bucket.Copies)-min(filled, max(latest.Stores, bucket.Copies)))
 	const risk = "A pack may be on those alone, so recordings could come back short or not at all, and deleted ones could return"
 	switch lacking := len(absent) + empty; {
+	case len(outdated) > 0 && len(absent) > 0 && !r.sparesZone:
+		return r.accept(fmt.Sprintf("%d stores are absent (%s), %d are empty, and %d may be on an old copy of their disk (%s). %s",
+			len(absent), strings.Join(absent, ", "), empty, len(outdated), strings.Join(outdated, ", "), risk))
 	case lacking < bucket.Quorum || filled == 0 && len(absent) == 0:
 	case r.sparesZone:
-		fmt.Fprintf(r.out, "%d stores are absent or empty. They are all of one zone, and the others have every pack.\n", lacking)
+		fmt.Fprintf(r.out, "%d stores are absent or empty. They are all of one zone, which the other zones can do without.\n", lacking)
 	case len(absent) > 0:
 		return r.accept(fmt.Sprintf("%d stores are absent (%s), and %d are empty. %s", len(absent), strings.Join(absent, ", "), empty, risk))
 	case lacking >= bucket.Copies:
@@ -137,6 +142,23 @@ func (r *recovery) countStores(ctx context.Context) error {
 		fmt.Fprintf(r.out, "Warning: %d stores are empty. What was saved or deleted on those alone is not known.\n", empty)
 	}
 	return nil
+}
+
+// outdatedAfter is by how much a store's superblock may trail the latest. Each store renews its own every second until the ledger is lost.
+const outdatedAfter = 10 * time.Second
+
+// splitOutdated takes the indexes of some sources. It returns those that saw the ledger to its end, and the names of the others.
+// One of the others may only have been stopped early, and then lacks nothing that it confirmed. But an old copy of its disk looks the same.
+func (r *recovery) splitOutdated(sources []int) (current []int, outdated []string) {
+	latest := r.latestSuperblock()
+	for _, i := range sources {
+		if i >= len(r.superblocks) || latest.Renewed.Sub(r.superblocks[i].Renewed) <= outdatedAfter {
+			current = append(current, i)
+		} else {
+			outdated = append(outdated, r.superblocks[i].Name)
+		}
+	}
+	return current, outdated
 }
 
 // checkSecondStore returns nil unless only one of several stores answers. The new catalog and the last parts would then have one copy.

@@ -99,7 +99,7 @@ func (p placement) spread(ctx context.Context, pk pack.Pack, holding []ledger.No
 }
 
 // needsNoMoreStores reports whether all the stores outside one zone are among those that have packs, and are known to hold every pack
-// between them. filled has the indexes of the sources that have packs.
+// between them. filled has the indexes of the sources that have packs, and are not out of date.
 func (r *recovery) needsNoMoreStores(filled []int) bool {
 	latest := r.latestSuperblock()
 	var audited []string

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
+	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // storesIn returns a store for each letter, which names its zone.
@@ -45,6 +48,37 @@ func TestARecoveryDoesWithoutAZoneOnlyIfTheOtherStoresWereAudited(t *testing.T) 
 			t.Errorf("%+v: %v", test, err)
 		} else if err == nil {
 			c.wantEventful()
+		}
+	}
+}
+
+func TestARecoveryCountsNoOldCopyInPlaceOfAnAbsentStore(t *testing.T) {
+	for _, test := range []struct {
+		zones    string        // The first three stores answer.
+		behind   time.Duration // the first one's superblock
+		recovers bool
+	}{
+		{"aabcc", 2 * time.Second, true},
+		{"aabcc", time.Hour, false},
+		{"abcd", 2 * time.Second, true},
+		{"abcd", time.Hour, false},
+		{"abc", time.Hour, true},
+		{"abca", time.Hour, true}, // The old copy and the absent store make up one zone.
+	} {
+		c, stores, lost := eventful(t), storesIn(test.zones), clock.At(time.Now())
+		r := c.recovery()
+		r.superblocks = nil
+		for _, store := range stores[:3] {
+			superblock := c.superblock
+			superblock.Name, superblock.Zone, superblock.Stores = store.Name, store.Zone, len(stores)
+			superblock.Audited, superblock.Renewed = ledger.ZoningOf(stores), lost
+			r.superblocks = append(r.superblocks, superblock)
+		}
+		r.superblocks[0].Renewed = lost.Add(-test.behind)
+		r.superblocks[0].HighWaterMark.Rev--
+		err := r.run(t.Context())
+		if (err == nil) != test.recovers || err != nil && !strings.Contains(err.Error(), "old copy of their disk (store-0)") {
+			t.Errorf("%+v: %v", test, err)
 		}
 	}
 }
