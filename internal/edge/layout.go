@@ -258,19 +258,24 @@ func locatePart(head *feed.Head, part feed.Part, read readFunc) (locatedPart, er
 
 var errGivenUp = errors.New("a recovery has gone on without the pack")
 
-// skippingLost returns a locatePart that finds nothing of a part if a recovery has given up a pack of it, and that pack is still lost.
+// givingUp returns a read that fails with errGivenUp if a recovery has given up the pack, and that pack is still lost.
+func givingUp(ctx context.Context, givenUp *bucket.GivenUp, read readFunc) readFunc {
+	return func(ref feed.Ref) ([]byte, error) {
+		if givenUp.LostFromDisks(ctx, ref.Pack) {
+			return nil, errGivenUp
+		}
+		data, err := read(ref)
+		if err != nil && !errors.Is(err, errColdReads) && ctx.Err() == nil && givenUp.Lost(ctx, ref.Pack) {
+			return nil, errGivenUp
+		}
+		return data, err
+	}
+}
+
+// skippingLost returns a locatePart that finds nothing of a part if a pack of it is given up.
 func skippingLost(ctx context.Context, givenUp *bucket.GivenUp) func(*feed.Head, feed.Part, readFunc) (locatedPart, error) {
 	return func(head *feed.Head, part feed.Part, read readFunc) (locatedPart, error) {
-		readOrGiveUp := func(ref feed.Ref) ([]byte, error) {
-			if givenUp.LostFromDisks(ctx, ref.Pack) {
-				return nil, errGivenUp
-			}
-			data, err := read(ref)
-			if err != nil && !errors.Is(err, errColdReads) && ctx.Err() == nil && givenUp.Lost(ctx, ref.Pack) {
-				return nil, errGivenUp
-			}
-			return data, err
-		}
+		readOrGiveUp := givingUp(ctx, givenUp, read)
 		located, err := locatePart(head, part, readOrGiveUp)
 		if err == nil {
 			// Without the recovery's record, only the part itself shows that it is there.

@@ -114,6 +114,27 @@ func TestAClipOfOnlyLostPartsIsNotFound(t *testing.T) {
 	})
 }
 
+func TestAThumbnailInAGapIsNotFoundAndTheOthersAreServed(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		o.recordBundles(30)
+		lost := o.giveUp(22, 59)
+		o.saved.Range(func(ref, _ any) bool { // The tracks of a bundle go with it.
+			for part := range lost {
+				if ref.(feed.Ref).Pack == part.Pack {
+					o.saved.Delete(ref)
+				}
+			}
+			return true
+		})
+		routes := o.recoveredRoutes()
+		for query, want := range map[string]int{"": 404, "?t=12": 404, "?t=10": 200, "?t=15": 200} {
+			if got := ask(routes, http.MethodGet, "/live/r/"+thumbnailName+query, nil); got.Code != want {
+				o.t.Errorf("%q gives %d, want %d: %s", query, got.Code, want, got.Body)
+			}
+		}
+	})
+}
+
 func TestAPartThatTurnsUpAfterARecoveryIsInTheDownload(t *testing.T) {
 	withOrigin(t, func(o *origin) {
 		o.record(20)

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -42,6 +43,9 @@ func (d *downloads) serveThumbnail(w http.ResponseWriter, r *http.Request) {
 // A mixer saves a new one with each part that someone has left. So the latest shows nobody who is not in the latest part.
 func (d *downloads) ownThumbnail(ctx context.Context, p pass, query url.Values) answer {
 	jpeg, err := d.thumbnail(ctx, p, query)
+	if errors.Is(err, errGivenUp) { // A thumbnail from before the gap could show someone who left in it.
+		err = fmt.Errorf("%w: a recovery has gone on without the part that may hold that thumbnail; ask for another second with t", errNoFile)
+	}
 	if err != nil {
 		return d.refusal(p.room, err)
 	}
@@ -76,6 +80,9 @@ func (d *downloads) thumbnail(ctx context.Context, p pass, query url.Values) ([]
 		return nil, err
 	}
 	read := func(ref feed.Ref) ([]byte, error) { return d.hls.cache.readCold(ctx, ref) }
+	if d.layouts.givenUp != nil {
+		read = givingUp(ctx, d.layouts.givenUp().For(head), read)
+	}
 	end := min(head.Next, feed.FirstPart(uint64(second)+1))
 	for part := end; part > 0 && end-part < thumbnailReach; part-- {
 		ref, err := feed.Locate(head, part-1, read)
