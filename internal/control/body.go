@@ -22,7 +22,18 @@ import (
 
 func init() { huma.ValidateStrictCasing = true } // It offers only a global for that.
 
-var strictJSON = huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: unmarshalStrictly}
+var strictJSON = huma.Format{Marshal: marshalToClient, Unmarshal: unmarshalStrictly}
+
+// marshalToClient fails only for a value that cannot be encoded. huma panics at a failure, and a client that has gone is no bug.
+func marshalToClient(w io.Writer, v any) error { return huma.DefaultJSONFormat.Marshal(heedless{w}, v) }
+
+// A heedless writer reports no failure.
+type heedless struct{ io.Writer }
+
+func (h heedless) Write(p []byte) (int, error) {
+	_, _ = h.Writer.Write(p)
+	return len(p), nil
+}
 
 // escapes matches an escaped backslash, a surrogate pair and, as its only group, a surrogate that is alone.
 var escapes = regexp.MustCompile(`(?i)\\\\|\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)`)
