@@ -254,6 +254,7 @@ type request struct {
 	body         any
 	header       http.Header
 	download     bool
+	sending      *progress // or nil
 }
 
 func call[T any](ctx context.Context, c *Client, method, path string, body any) (T, error) {
@@ -265,7 +266,7 @@ func call[T any](ctx context.Context, c *Client, method, path string, body any) 
 // hedge makes all the tries of a request under one idempotency key.
 func hedge[T any](ctx context.Context, c *Client, req request, k race[T]) (T, error) {
 	c = c.toward(req.room())
-	req.header = http.Header{KeyHeader: {cryptorand.Text()}}
+	req.header, req.sending = http.Header{KeyHeader: {cryptorand.Text()}}, k.sending
 	var tries outcome
 	_, tries.keyless = req.body.(file)
 	k.try = func(ctx context.Context, node int32) (answer T, err error) {
@@ -312,6 +313,9 @@ func (c *Client) open(ctx context.Context, node int32, req request) (io.ReadClos
 	r, err := http.NewRequestWithContext(ctx, req.method, c.urls[node]+req.path, bytes.NewReader(body))
 	if err != nil {
 		return nil, &Error{Code: BadRequest, Reason: err.Error()}
+	}
+	if req.sending != nil && len(body) > 0 {
+		r.Body = followedBody{r.Body, req.sending}
 	}
 	if req.header != nil {
 		r.Header = req.header.Clone()

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"sync/atomic"
 	"time"
 
 	"kiteline.dev/kiteline/internal/sys/retry"
@@ -27,6 +29,30 @@ type race[T any] struct {
 	once bool
 	// oneRound says to give up after as many failures as there are nodes.
 	oneRound bool
+	// sending, if set, follows the tries' bodies. Silence then counts from the last byte that any of them sent.
+	sending *progress
+}
+
+// A progress is when a request's body was last read on its way to a node.
+type progress struct{ at atomic.Pointer[time.Time] }
+
+// patienceLeft returns how much of some patience remains, counted from the last progress. It is 0 for a nil progress.
+func (p *progress) patienceLeft(patience time.Duration) time.Duration {
+	if p == nil || p.at.Load() == nil {
+		return 0
+	}
+	return patience - time.Since(*p.at.Load())
+}
+
+// A followedBody notes each of its reads.
+type followedBody struct {
+	io.ReadCloser
+	*progress
+}
+
+func (b followedBody) Read(p []byte) (int, error) {
+	b.at.Store(new(time.Now()))
+	return b.ReadCloser.Read(p)
 }
 
 type reply[T any] struct {
@@ -57,6 +83,10 @@ func (k race[T]) run(ctx context.Context, c *Client) (last reply[T]) {
 	for last.try, last.node = -1, node; ; {
 		select {
 		case <-next.C:
+			if left := k.sending.patienceLeft(k.hedgeAfter); left > 0 && failed < len(cancels) {
+				next.Reset(left)
+				continue
+			}
 			if !backedOff && (len(cancels) >= len(c.urls) || !c.budget.Spend()) {
 				next.Reset(RetryAfter(last.err) + retry.Backoff(backoffs+1))
 				backedOff, backoffs = !k.once, backoffs+1

@@ -11,7 +11,7 @@ import (
 const (
 	// UploadTimeout is how long an image may take to arrive, and to be decoded and saved.
 	UploadTimeout = 30 * time.Second
-	// uploadPatience is long, since a second try would share the uplink with the first.
+	// uploadPatience is for how long an upload may stand still. It is long, since a second try would share the uplink with the first.
 	uploadPatience = 10 * time.Second
 )
 
@@ -45,5 +45,5 @@ func (c *Client) UploadImage(ctx context.Context, id room.ID, data []byte) (Imag
 	ctx, cancel := context.WithTimeout(ctx, UploadTimeout)
 	defer cancel()
 	upload := request{method: http.MethodPost, path: roomPath(id) + "/images", body: file(data)}
-	return hedge(ctx, c, upload, race[Image]{hedgeAfter: uploadPatience})
+	return hedge(ctx, c, upload, race[Image]{hedgeAfter: uploadPatience, sending: new(progress)})
 }
