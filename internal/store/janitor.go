@@ -23,9 +23,6 @@ import (
 // It also paces the other chores that can wait: the rounds of a long retention, and the copies of the uptime.
 const revisitAfter = time.Hour
 
-// recoveryCheckEvery is the least time between two searches of a bucket for packs that a recovery did not find.
-const recoveryCheckEvery = 10 * time.Second
-
 // A janitor is a store in a cell whose packs are in S3, which keeps copies and
 // finds rot by itself. What is left is to settle, collect, erase and audit, and no feed
 // waits for that.
@@ -71,8 +68,8 @@ func janitorDuties(n *node.Node, cfg Config) (duties, error) {
 		auditor.report, auditor.auditing(chore(auditor.audit).onDuty(n.Name, n.Mirror, bucketAuditEvery)),
 		chore(auditor.baseline).onDuty(n.Name, n.Mirror, baselineEvery),
 	}
-	if n.Superblock().RecoveryGeneration > 1 { // Unlike a disk, a bucket gains packs while its stores run.
-		chores = append(chores, recovered.thenWithdraw(chore(recovered.checkRecovery).sparingly(recoveryCheckEvery)))
+	if n.Superblock().RecoveryGeneration > 1 {
+		chores = append(chores, recovered.watchForUnrecovered())
 	}
 	return duties{
 		chores: chores, bucket: s3, catalog: j.eraser.catalog,

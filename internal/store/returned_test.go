@@ -59,7 +59,7 @@ func TestAPackThatHasReturnedWithItsStoreIsNeitherAGapNorGivenUp(t *testing.T) {
 	if bucket.NewGivenUp(c.kv, c.client).Lost(ctx, id) {
 		t.Error("a read that fails would make a gap of a pack that is back")
 	}
-	withdraw := c.stores[0].thenWithdraw(chore(c.stores[0].checkRecovery).untilDone())
+	withdraw := c.stores[0].watchForUnrecovered()
 	c.must(withdraw(ctx))
 	if givenUp, _ := bucket.NewGivenUp(c.kv, c.client).Has(ctx, id); !givenUp {
 		t.Error("the pack counts as kept while it is on one disk")

@@ -146,7 +146,7 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 	chores = append(chores, chore(auditor.forgetVoids).every(forgetEvery), s.declareDisk(n.CurrentRun))
 	s.eraser.publish(n.Metrics)
 	if n.Superblock().RecoveryGeneration > 1 {
-		chores = append(chores, s.thenWithdraw(chore(s.checkRecovery).untilDone()))
+		chores = append(chores, s.watchForUnrecovered())
 		// This comes before the store is listed, so that it cannot be removed if it dies before that check is done.
 		for n.Disk.HoldsPacks && ledger.NoteUncompared(ctx, s.kv, s.name) != nil {
 			if !clock.Sleep(ctx, ledger.ProbeInterval) {
@@ -155,18 +155,6 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 		}
 	}
 	return duties{chores, s.peers, s.eraser.catalog, s.report, s.drain, auditor.finish}, nil
-}
-
-// untilDone returns a chore that runs c until that has succeeded once.
-func (c chore) untilDone() chore {
-	done := false
-	return func(ctx context.Context) (err error) {
-		if !done {
-			err = c(ctx)
-			done = err == nil
-		}
-		return err
-	}
 }
 
 // sparingly returns a chore that runs c for at most a hundredth of the time, and rests for at least a period after each success.

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/recording/catalog"
@@ -21,6 +22,9 @@ import (
 // A recovery from a backup, or with --force, goes on without some stores. If one turns up later, it
 // may hold segments, tracks and deletions that the rebuilt ledger lacks. It must not pass for whole then.
 // So it is with the objects that are copied to a bucket after the cell has gone on from a replica.
+
+// recoveryCheckEvery is the least time between two searches of a disk or a bucket for packs that a recovery did not find.
+const recoveryCheckEvery = 10 * time.Second
 
 // findings is what the packs that no recovery has read say.
 type findings struct {
@@ -89,7 +93,12 @@ func (s *recoveryCheck) needsRecovery() error {
 	return nil
 }
 
-// checkRecovery is the chore.
+// watchForUnrecovered returns the chore. It never ends, since an operator may copy packs in while the store runs.
+func (s *recoveryCheck) watchForUnrecovered() chore {
+	return s.thenWithdraw(chore(s.checkRecovery).sparingly(recoveryCheckEvery))
+}
+
+// checkRecovery makes one comparison.
 func (s *recoveryCheck) checkRecovery(ctx context.Context) error {
 	found := findings{rooms: map[room.ID]roomFindings{}}
 	s.returned = map[pack.Range][]uint64{}

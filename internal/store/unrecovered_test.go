@@ -1,9 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/recording/feed"
@@ -34,6 +37,22 @@ func TestAStoreWithALastSegmentABanOrAHostThatNoRecoveryFoundAsksForAnother(t *t
 			t.Errorf("with %s: %v", name, m.needsRecovery())
 		}
 	}
+}
+
+func TestARunningStoreNoticesPacksThatAreCopiedInAfterARecovery(t *testing.T) {
+	m, b := newCell(t, 3).stores[0], pack.NewBuilder(feed.PackID{Writer: writer + 1})
+	b.Add(pack.Label{Room: "show", Kind: pack.Proposal, Part: 2}, []byte("a head"))
+	p := b.Finish()
+	synctest.Test(t, func(t *testing.T) {
+		watch := m.watchForUnrecovered()
+		if err := cmp.Or(watch(t.Context()), m.needsRecovery(), m.disk.Put(p.ID, slices.Concat(p.Chunks...))); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(recoveryCheckEvery + time.Second)
+		if err := watch(t.Context()); err != nil || m.needsRecovery() == nil {
+			t.Errorf("the store does not ask for another recovery: %v", err)
+		}
+	})
 }
 
 func TestARelaysAttestationGivesARecordingTheHostThatItsBackupLacked(t *testing.T) {
