@@ -28,7 +28,7 @@ Firefox's stale picture, and the second device that is dated by the first.
 - **CI.** [GStreamer's sound missed one segment of the feed](runs/ci.md) while the host stole 72%, which is not traced.
 - **Cells of different builds.** A request with a field that another cell's older build does not know gets that cell's 400, and not `unavailable`. No field is new since 0.8.0, so this shows only beside a cell of 0.7.0.
 - **Relays.** A cut-off relay quarantines all that was sent in a room where nobody was ever on air. A drain does not end beside an unreadable block.
-- **Control.** If a cell's last speaker vanishes without closing a stream, their room stays open until someone else comes. Admission takes too many small rooms that fill later.
+- **Control.** Admission takes too many small rooms that fill later.
 - **Recovery.** A drained node on a hung disk does not exit.
 - **Encoders.** RTMP at five pictures a second with B-frames had no picture in the feed. A listener gets no video from a sender that never sets the marker bit. Datagrams of over 1,500 bytes are dropped, and the problem blames keyframes.
 - **Pages.** Without MediaSource, the watch page shows LIVE over a frozen picture. A second tap on "Back 10 seconds" can land on "Back to live". A replaced device says ON AIR for some seconds, and the studio's choice "as a moderator" stays set.

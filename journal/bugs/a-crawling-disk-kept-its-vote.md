@@ -8,7 +8,7 @@
 
 **Fix.** It stays silent until a write ends within 3 s.
 
-**Still open** for syncs of under 3 s. A lower limit would silence all three members on a shared slow disk, which they now serve through. A limit relative to the other members was not tried.
+**Still open** for syncs of under 3 s. A lower limit would silence all three members on a shared slow disk, which they now serve through. A limit relative to the other members was weighed, and not built. If a sound member then died for good, the ledger would need a cold start of some 130 syncs on the crawling disk, where now it goes on slowly.
 
 **Cost.** After one long write a member is silent for one more probe. If every sync of two members takes over 3 s, both stay silent.
 

@@ -2,8 +2,10 @@ package recovery
 
 import (
 	"errors"
+	"os"
 	"testing"
 
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/recording/feed"
 )
@@ -38,6 +40,25 @@ func TestALedgerThatHasOutlivedSomePacksIsRebuiltByForce(t *testing.T) {
 	}
 	if err := run(true); !errors.Is(err, errHealthy) {
 		t.Errorf("the ledger still wants what is lost: %v", err)
+	}
+}
+
+func TestAPackWhoseEveryCopyIsDamagedCanBeGivenUp(t *testing.T) {
+	bug, c := knownbug.Expect(t, "A pack whose every copy is damaged cannot be given up"), newCell(t)
+	c.publish("red", "abcd.")
+	for _, d := range c.disks {
+		path := d.Path(feed.PackID{Writer: 1, Seq: 1})
+		if data, err := os.ReadFile(path); err == nil {
+			data[0] ^= 1
+			check(os.WriteFile(path, data, 0o600))
+		}
+	}
+	r := c.recovery()
+	r.force = true
+	if err := r.run(t.Context()); errors.Is(err, errHealthy) {
+		bug.Errorf("with --force: %v", err)
+	} else if err != nil {
+		t.Error(err)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -227,6 +228,22 @@ func TestTheOnlyRoomWaitsForASignFromOutsideToo(t *testing.T) {
 	r.expect(time.Hour)
 	r.conditions.Requested = true
 	r.expect(2*time.Minute, "leave 1 after 1m0s", "leave 2 after 1m0s")
+}
+
+func TestTheRoomOfACellsLastSpeakerEndsThoughTheyClosedNoStream(t *testing.T) {
+	bug, r := knownbug.Expect(t, "A room stays open if a cell's last speaker vanishes"), newRig(t, defaults)
+	r.expect(time.Minute)
+	r.silence(room.Host, guest)
+	for _, report := range r.reports {
+		report.Receiving, report.Expecting = false, false
+	}
+	if r.run(25 * time.Hour); !r.room.Seats.Ended {
+		bug.Errorf("it is still open when their tokens have expired")
+	}
+	r.conditions.Requested = true
+	if r.run(defaults.EmptyRoomTimeout + time.Second); !r.room.Seats.Ended {
+		t.Error("it stays open after somebody else has come")
+	}
 }
 
 // BenchmarkStep is one control node's work for one interval, decoding included, in a
