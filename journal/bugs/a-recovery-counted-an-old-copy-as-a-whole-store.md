@@ -22,4 +22,4 @@ To forget the note after every absence would make a second cold start without a 
 
 **Test.** `TestARecoveryCountsNoOldCopyInPlaceOfAnAbsentStore` in internal/recording/recovery, and `TestAStoresSuperblockIsDatedOnlyByANewMarkAndOnlyOnceOlderBuildsAreGone` in internal/node.
 
-**Role.** Recovery.
+**Role.** Store.
