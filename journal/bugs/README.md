@@ -8,11 +8,11 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 |---|---|---|---|
 | [Relay](#relay) | 13 | 6 | 132 |
 | [Mixer](#mixer) | 4 | 1 | 68 |
-| [Control](#control) | 9 | 1 | 149 |
+| [Control](#control) | 10 | 1 | 149 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
-| [Store](#store) | 0 | 2 | 79 |
-| [Edge](#edge) | 2 | 1 | 43 |
-| [Clients](#clients) | 2 | 0 | 52 |
+| [Store](#store) | 1 | 2 | 81 |
+| [Edge](#edge) | 2 | 1 | 44 |
+| [Clients](#clients) | 2 | 0 | 53 |
 | [Operation](#operation) | 0 | 0 | 25 |
 | [Tests](#tests) | 5 | 0 | 20 |
 
@@ -271,6 +271,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A relay that was cut from another region kept its rooms](a-cut-far-trunk-never-failed-over.md)
 - [A join that gives up as it connects can take the earlier client off the air](a-failed-join-took-the-seat-with-it.md)
 - [A large failover with no standby misses its 3 s (fixed in part)](a-large-failover-with-no-standby.md)
+- [A cell that had lost its uplink freed seats and ended rooms](a-lost-uplink-ended-rooms.md)
 - [A mixer on a narrow link kept its rooms, and the recordings lost speech](a-mixer-on-a-narrow-link-kept-its-rooms.md)
 - [A recovery lost undelivered events, rooms' metadata and guests' names](a-recovery-lost-what-only-the-ledger-had.md)
 - [Speakers stay for up to 4.5 s in a zone that is cut off](speakers-stayed-in-a-cut-off-zone.md)
@@ -286,6 +287,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [Valid requests made a batch too large for etcd, and stopped all rooms](a-batch-outgrew-the-ledger.md)
 - [One viewer's body stopped every change in the cell](a-body-was-not-checked-as-decoded.md)
 - [A broken download passed for whole over HTTP/1.0](a-broken-download-passed-for-whole.md)
+- [A broken pipe was logged as a panic](a-broken-pipe-was-logged-as-a-panic.md)
 - [A burst dropped webhook events, and old posts followed the end](a-burst-dropped-webhook-events.md)
 - [A speaker waited 9.5 s for a busy control node that had died](a-busy-nodes-death-went-unnoticed.md)
 - [A cell left its service with events untold](a-cell-left-with-its-events-untold.md)
@@ -334,7 +336,6 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [Clocks that were behind at the start shortened the retention](a-late-clock-shortened-the-retention.md)
 - [A late copy of a drain stopped the node's next run](a-late-drain-stopped-the-next-run.md)
 - [An unmute that landed late was dated before the mute that it undid](a-late-unmute-was-dated-before-a-mute.md)
-- [A cell that had lost its uplink freed seats and ended rooms](a-lost-uplink-ended-rooms.md)
 - [A lost uplink ended every room if the API nodes went with it](a-lost-uplink-took-the-api-nodes-with-it.md)
 - [A muted spotlight hid a shared screen](a-muted-spotlight-hid-a-shared-screen.md)
 - [A relay on a narrow link refused every room](a-narrow-link-refused-every-room.md)
@@ -490,6 +491,10 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 ## Store
 
+**Open**
+
+- [A pack whose every copy is damaged cannot be given up](a-damaged-pack-cannot-be-given-up.md)
+
 **Limits**
 
 - [A recovery chose between two histories of one epoch](a-recovery-chose-between-two-histories.md)
@@ -519,6 +524,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A pack that came back stayed given up](a-pack-that-came-back-stayed-given-up.md)
 - [A recovered cell of three stores announced parts that were on one disk](a-recovered-cell-announced-with-one-copy.md)
 - [A recovery brought retired stores back](a-recovery-brought-retired-stores-back.md)
+- [A recovery counted an old copy as a whole store](a-recovery-counted-an-old-copy-as-a-whole-store.md)
 - [A recovery dropped what only a cut-off relay held](a-recovery-dropped-what-a-cut-off-relay-held.md)
 - [A recovery ended a rolling upgrade](a-recovery-ended-a-rolling-upgrade.md)
 - [A recovery with another cell's prefix fenced that cell's mixers](a-recovery-fenced-another-cells-mixers.md)
@@ -561,6 +567,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [One bad bit in a backup kept deleted recordings on disk](one-bad-bit-in-a-backup.md)
 - [One disk could count twice in a drain](one-disk-counted-twice-in-a-drain.md)
 - [One part that a backup lacked made all of a room's tracks unavailable](one-lost-part-hid-every-track.md)
+- [Packs that were copied into a running store went unnoticed](packs-copied-into-a-running-store-went-unnoticed.md)
 - [Packs that turned up in S3 could not be recovered](packs-that-turned-up-in-s3-could-not-be-recovered.md)
 - [Real stores that replace all the restored ones pass for ready](real-stores-pass-for-ready.md)
 - [`kiteline recover` cut off what a serving ledger announced during its scan](recover-cut-off-what-a-serving-ledger-announced.md)
@@ -612,6 +619,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A SIGTERM cut a restream](a-sigterm-cut-a-restream.md)
 - [A slow thumbnail made nginx set a healthy edge aside](a-slow-thumbnail-set-an-edge-aside.md)
 - [A stopping edge said that it was ready](a-stopping-edge-was-ready.md)
+- [A thumbnail in a gap was "unavailable" for ever](a-thumbnail-in-a-gap-was-unavailable.md)
 - [An edge kept a room late although its parts came on time](an-edge-kept-a-punctual-room-late.md)
 - [An edge that could only get stayed out](an-edge-that-could-only-get-stayed-out.md)
 - [A draining edge that had stood in stayed listed as up](an-edge-that-stood-in-stayed-up.md)
@@ -674,6 +682,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A speaker gave up a working connection as unreachable](a-working-connection-was-given-up-as-unreachable.md)
 - [The npm package's room kept its occupants after the end](an-ended-room-kept-its-occupants.md)
 - [An undrawn canvas passed for a broken frame](an-undrawn-canvas-passed-for-a-broken-frame.md)
+- [An upload on a slow link starved itself](an-upload-starved-itself.md)
 - [A browser that changed network was off the air for 17 to 30 s](browser-changes-network.md)
 - [After a change to a slow network, a browser never came back](browser-never-back-on-a-slow-network.md)
 - [The JavaScript client waited 3 s for each dead control node](browser-waits-for-a-dead-cell.md)
