@@ -83,4 +83,4 @@ each passed once, and failed at seed 5101 with a lag of over 300 ms (`aligned`, 
 [Three independent tests of format 10](format-10.md) covered the core, the clients and the operator's tools. They found 16 bugs, and no lost segment.
 [The tests of the last fixes](the-tests-of-the-last-fixes.md) were read likewise. A changed default had disarmed a planted bug and loosened three helpers, which are restored.
 [The gate under stalls and pauses](the-gate-under-stalls-and-pauses.md) leaked nothing. Six older ways to misplace media were found, and one of them loses a packet.
-[The runbooks with one slip or fault in each](runbooks-with-one-fault.md) lost nothing that had a sound copy. Two of the four finds concern a backup that is damaged or half copied.
+[The runbooks with one slip or fault in each](runbooks-with-one-fault.md) lost nothing that had a sound copy. Three of the five finds concern a backup that is damaged or half copied.

@@ -2,7 +2,7 @@
 
 An independent test of the operator's tools at c94db2b7, on the real programs as separate processes. It had about 35 minutes on two overrun cores, so it judged data and not times.
 
-**The verdict.** No announced segment was lost or changed while a sound copy existed, and no deleted recording came back. There are four finds. The first two concern a backup that is not perfect, and leave the operator with a wrong answer from `kiteline recover`.
+**The verdict.** No announced segment was lost or changed while a sound copy existed, and no deleted recording came back. There are five finds. The first three concern a backup that is not perfect, and leave the operator with a wrong answer from `kiteline recover`.
 
 Most shows had a speaker who sent a numbered packet every 20 ms, and a viewer who hashed each segment as it was announced. The checks compared segments and tracks with that record, downloaded `recording.mp4`, and searched the disks for deleted speech. All rooms were synthetic.
 A full disk was a small tmpfs, and a hung one was a frozen ext4, which stops writes but not reads. Backups were copied with `tar`, and not with `rsync`.
@@ -42,7 +42,18 @@ That showed in both runs. If the store is restarted around the second copy, it a
 
 **Cause.** `store/role.go` runs `checkRecovery` only once in each process on disks, where on S3 it repeats. `recovery/lost.go` looks for packs that the ledger has and the stores lack, and never for the reverse.
 
-### 3. The status says that all is well while a member of the ledger has no vote
+### 3. A restored store that has lost its `stamp` can be removed with the only copies
+
+**Promises.** After a mistake, the node's log and `/readyz` say what to do. A store is drained and removed only once the others have its packs.
+
+**To repeat it.** Back up one store, empty every folder, restore the store with an empty `stamp`, and start all nodes. That store exits, and the others form a new cell. Open a room there. Delete the `stamp`, which is the one step that the store's message offers, and start the store.
+
+The store is ready, the status is well, and the old recording is a 404. `recover` says that there is nothing to recover, even with `--force`. The store can then be drained and removed, though no other store has the old packs. They stay on its disk and in the backup.
+That showed in both runs. If the new cell has opened no room, `recover` brings the recording back. By the code, deleting one `stamp` too many in the runbook for a late backup does the same.
+
+**Cause.** As in find 2, nothing looks at the packs of writers that the ledger does not list. `store/role.go` checks them only in a cell that has been recovered, `store/drain.go` skips them, and `recovery/checks.go` sees them only if the ledger has no rooms.
+
+### 4. The status says that all is well while a member of the ledger has no vote
 
 **Promise.** The status warns of a node that is unwell.
 
@@ -52,7 +63,7 @@ This is related to [the status that trusts heartbeats](../bugs/the-status-trusts
 
 **Cause.** `control/status.go` never asks for the members' states.
 
-### 4. With zones, one more store does not resume the feeds of full ones
+### 5. With zones, one more store does not resume the feeds of full ones
 
 The runbook for a full disk says to start another store, and that feeds go on once two stores have space.
 
@@ -80,7 +91,6 @@ Each row is one run, unless it says otherwise.
 
 ## Leads
 
-- **A backup whose `stamp` is damaged.** Its store exits, the other nodes form a new cell, and `recover` says that there is nothing to recover. The store's advice is to delete the file. By the code, if the new cell has opened a room by then, no command notices the backup's recordings.
 - **Damage elsewhere in a backup.** By the code, an unreadable air log or addendum fails a relay's whole upload, with the other rooms in it. A damaged pack of the catalog would give find 1 with no recording to delete. Neither was run.
 - **Merged gaps.** After a forced recovery with over 1,000 gaps in one writer, the audit wants a pack of that span only if another store lists it, and takes a failed listing for an empty one.
 - **A store's `incoming` folder** is emptied at each start, even if `--dir` names a folder that was never a store's. That was only read.
