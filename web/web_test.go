@@ -38,12 +38,14 @@ func checkPagesUnder(t *testing.T, prefix string) {
 	}
 	for _, page := range []string{"/", "/watch/room", "/studio", "/status"} {
 		_, html := get(prefix + page)
-		for _, file := range regexp.MustCompile(`(?:src|href)="([^":]*)"`).FindAllStringSubmatch(html, -1) {
-			loaded := (&url.URL{Path: prefix + page}).ResolveReference(&url.URL{Path: file[1]}).Path
-			if !regexp.MustCompile(`^` + prefix + `/static/[\w/]+\.(js|css|json)$`).MatchString(loaded) {
-				t.Fatalf("%s loads %s, which a plain `go build` would lack", prefix+page, file[1])
+		for attribute, allowed := range map[string]string{`src="([^"]*)"`: `\w+\.js`, `href="([^":]*)"`: `[\w/]+\.(js|css|json)`} {
+			for _, file := range regexp.MustCompile(attribute).FindAllStringSubmatch(html, -1) {
+				loaded := (&url.URL{Path: prefix + page}).ResolveReference(&url.URL{Path: file[1]}).Path
+				if !regexp.MustCompile(`^` + prefix + `/static/` + allowed + `$`).MatchString(loaded) {
+					t.Fatalf("%s loads %s, which a plain `go build` would lack", prefix+page, file[1])
+				}
+				get(loaded)
 			}
-			get(loaded)
 		}
 	}
 	if got, _ := get(prefix + "/watch/"); got != prefix+"/" {
