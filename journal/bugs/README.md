@@ -7,7 +7,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 | role | open | limits | closed |
 |---|---|---|---|
 | [Relay](#relay) | 13 | 6 | 132 |
-| [Mixer](#mixer) | 4 | 1 | 68 |
+| [Mixer](#mixer) | 5 | 1 | 68 |
 | [Control](#control) | 10 | 1 | 149 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
 | [Store](#store) | 1 | 2 | 81 |
@@ -186,6 +186,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [Video whose every slice has the marker bit never reaches the feed](a-marker-on-each-slice-freezes-video.md)
 - [A second device's speech was dated by the first one's clock](a-second-device-was-dated-by-the-first.md)
 - [Video whose SPS ends early never reaches the feed](a-short-sps-loses-the-video.md)
+- [A burst of timed messages takes a segment over its BANDWIDTH](timed-messages-exceed-the-bandwidth.md)
 
 **Limits**
 
