@@ -207,11 +207,18 @@ func TestTheGoSpeakerAndPlayerOutliveARelayAnEdgeAndAToken(t *testing.T) {
 //e2e:cores 2
 func TestAGoSpeakerStopsSoonAfterAnotherClientHasTakenItsSeat(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay)
-	config := speaker.Config{Control: c.API, Token: c.createRoom(public.NewRoom{Speakers: 1, Ladder: smallLadder}).HostToken}
+	r := c.createRoom(public.NewRoom{Speakers: 1, Ladder: smallLadder})
+	config, host := speaker.Config{Control: c.API, Token: r.HostToken, Name: "Old"}, c.operator.As(r.HostToken)
 	first := must(speaker.Join(t.Context(), config))
+	must(host.Change(t.Context(), r.ID, room.VideoOff, room.Host))
+	must(host.Change(t.Context(), r.ID, room.MicOff, room.Host))
 	time.Sleep(time.Second) // A relay tells the younger client by its age.
+	config.Name = "New"
 	second := must(speaker.Join(t.Context(), config))
 	defer func() { _ = second.Leave(t.Context()) }()
+	if seat := c.seatsOf(r.ID).Seat[0]; seat.Devices != (room.Devices{}) || seat.Name != "New" {
+		t.Errorf("the second speaker has the seat %+v", seat)
+	}
 	select {
 	case <-first.Done():
 	case <-time.After(7 * time.Second):

@@ -18,6 +18,7 @@ import (
 	"kiteline.dev/kiteline"
 	"kiteline.dev/kiteline/internal/media/avc"
 	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	core "kiteline.dev/kiteline/internal/rtc/speaker"
 	"kiteline.dev/kiteline/internal/wire/api"
@@ -71,7 +72,7 @@ type Speaker struct {
 }
 
 // Join takes a seat, in place of any other client with the same token, and returns once a relay is connected. The ctx bounds only that.
-// If it ends first, the other client stays on air.
+// If it ends first, the other client stays on air. A microphone or a camera that the other client had turned off is turned on.
 func Join(ctx context.Context, config Config) (*Speaker, error) {
 	urls, err := api.ControlURLs(config.Control)
 	if err != nil {
@@ -96,7 +97,7 @@ func Join(ctx context.Context, config Config) (*Speaker, error) {
 	if err != nil {
 		return nil, err
 	}
-	joined, taken, err := s.join(ctx, config.Name)
+	joined, earlier, err := s.join(ctx, config.Name)
 	if err != nil {
 		if pool.Close(); api.CodeOf(err) == api.Unavailable { // The join may have happened.
 			s.withdraw(ctx)
@@ -125,13 +126,13 @@ func Join(ctx context.Context, config Config) (*Speaker, error) {
 	}()
 	select {
 	case <-news.connected:
-		return s, nil
+		return s.takeOver(ctx, earlier, config.Name)
 	case <-s.done:
 		s.withdraw(ctx)
 		return nil, s.Err()
 	case <-ctx.Done():
 		s.unseat(ErrLeft)
-		if taken {
+		if earlier != nil {
 			s.withdraw(ctx)
 		} else {
 			go s.Leave(context.WithoutCancel(ctx)) //nolint:errcheck // The seat's timeout frees it otherwise.
@@ -146,14 +147,49 @@ func (s *Speaker) withdraw(ctx context.Context) {
 	go s.change(context.WithoutCancel(ctx), leave) //nolint:errcheck // The join lapses otherwise.
 }
 
-// join returns a version of the room at which the speaker had a seat, and whether they had it already.
-func (s *Speaker) join(ctx context.Context, name string) (version uint64, taken bool, _ error) {
+// join returns a version of the room at which the speaker had a seat. If they had it already, it returns that seat too.
+func (s *Speaker) join(ctx context.Context, name string) (version uint64, earlier *room.Seat, _ error) {
 	event, err := s.change(ctx, kiteline.SeatChange{Op: kiteline.Join, Name: name})
 	if api.CodeOf(err) != api.Seated {
-		return event.Version, false, err
+		return event.Version, nil, err
 	}
 	r, err := s.control.Load().Room(ctx, s.holder.Room)
-	return r.State.Version, true, err
+	earlier = new(room.Seat)
+	if i := r.State.Find(s.holder.Speaker); i >= 0 {
+		*earlier = r.State.Seat[i]
+	}
+	return r.State.Version, earlier, err
+}
+
+// takeOver ends a Join that has connected. It turns on the devices that an earlier client in the seat has left off, since
+// relays would withhold our video, and gives the seat our name. That client is gone by now, so the end of ctx only ends the wait.
+func (s *Speaker) takeOver(ctx context.Context, earlier *room.Seat, name string) (*Speaker, error) {
+	if earlier == nil {
+		return s, nil
+	}
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		for _, op := range earlier.Undo() {
+			if _, err = s.change(s.seated, kiteline.SeatChange{Op: op}); err != nil {
+				err = fmt.Errorf("speaker: turn on what an earlier client left off: %w", err)
+				s.unseat(err)
+				break
+			}
+		}
+		if err == nil && name != "" && name != earlier.Name {
+			_, _ = s.change(s.seated, kiteline.SeatChange{Op: room.Rename, Name: name}) // The token's user may have a name that stays.
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		if err != nil {
+			return nil, err
+		}
+	case <-ctx.Done():
+	}
+	return s, nil
 }
 
 func (s *Speaker) change(ctx context.Context, change kiteline.SeatChange) (kiteline.Event, error) {
