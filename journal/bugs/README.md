@@ -12,7 +12,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 | [Ledger](#ledger) | 4 | 1 | 40 |
 | [Store](#store) | 1 | 2 | 81 |
 | [Edge](#edge) | 2 | 1 | 44 |
-| [Clients](#clients) | 2 | 0 | 53 |
+| [Clients](#clients) | 2 | 0 | 54 |
 | [Operation](#operation) | 0 | 0 | 25 |
 | [Tests](#tests) | 5 | 0 | 20 |
 
@@ -658,6 +658,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A download was an empty 200 where fetch cannot stream](a-download-was-empty-where-fetch-cannot-stream.md)
 - [One failed renewal ended the players](a-failed-renewal-ended-the-players.md)
 - [The Go player took a failed renewal for the feed's end](a-failed-renewal-passed-for-the-end.md)
+- [A Go speaker kept the devices of the client that it replaced](a-go-speaker-kept-an-earlier-clients-devices.md)
 - [A Go speaker that never connected freed the seat of the client on air](a-go-speaker-that-never-connected-freed-the-seat.md)
 - [A JavaScript download hung on a silent node](a-javascript-download-hung-on-a-silent-node.md)
 - [Beside a dead edge, a pause delayed a first picture](a-late-first-picture-beside-a-dead-edge.md)
