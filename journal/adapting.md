@@ -12,6 +12,7 @@ A fast link that falls as far in one step will stall once.
 - **The link's rate** counts only the time from a response's headers to its end, since a request for the next part waits for that to exist.
 - **A slow download is given up** after 250 ms, and its segment loaded again in a smaller rendition. On HTTP/2 that needs [the edge's help](edge-http2.md).
 - **Small parts understate a long path**, as they end within TCP's first flights, and parts of audio say nothing at all. So the player now and then times one part of the next better rendition.
+- **It gives up some of that buffer for a late feed,** and [makes up for a browser that plays too slowly](bugs/the-player-fell-behind-on-a-host-that-stole.md).
 - **It slows to 0.7 times** when under 0.6 s is left. At a mixer's death that lasted 0.4 to 0.9 s, in place of a stall.
 
 The test has a real room of noise, so that each rendition takes all its bit rate, and a link of 25 ms each way with a queue of 200 ms. Each viewer plays for two minutes.

@@ -3,9 +3,10 @@
 
 import { Failure } from "./errors.js";
 import { Access } from "./player/access.js";
-import { Adapter, Download, LEAST_CUSHION_S, pace } from "./player/adapt.js";
+import { Adapter, Download, LEAST_CUSHION_S } from "./player/adapt.js";
 import { ServiceClock } from "./player/clock.js";
 import { Edges, NoFeed, sleep } from "./player/edges.js";
+import { Pacer } from "./player/pace.js";
 import { parseGaps, parsePlaylist, parseRenditions } from "./player/playlist.js";
 import { SizeLimit } from "./player/size.js";
 import { Timeline } from "./timeline.js";
@@ -76,6 +77,7 @@ export class Player {
   /** Where such a browser is to go on, once it has opened its new source. */
   #resumeAt = 0;
   #adapter = new Adapter([], 0);
+  #pacer = new Pacer();
   /** @type {Map<Rendition, Promise<Uint8Array<ArrayBuffer>>>} */
   #inits = new Map();
   #next = { segment: 0, part: 0 }; // to be loaded
@@ -113,6 +115,7 @@ export class Player {
     video.addEventListener("error", () => this.#interrupt(), { signal });
     video.addEventListener("loadedmetadata", () => this.#resume(), { signal });
     video.addEventListener("seeking", () => this.#followSeek(), { signal });
+    for (const event of ["seeking", "waiting", "emptied"]) video.addEventListener(event, () => this.#pacer.interrupt(), { signal });
   }
 
   /**
@@ -515,6 +518,8 @@ export class Player {
     if (!this.playlist || this.#native || !video.readyState) return;
     // A seek shows in the video before its event has come, and may even be over by then.
     if (!video.seeking && video.currentTime > this.#position) this.#position = video.currentTime;
+    if (video.paused || video.seeking || this.#starved) this.#pacer.interrupt();
+    else this.#pacer.note(now(), video.currentTime, video.playbackRate);
     if (this.#rewound || this.playlist.ended) {
       if (this.#paced) [video.playbackRate, this.#paced] = [1, false]; // From here on the speed is the viewer's.
       return;
@@ -531,7 +536,7 @@ export class Player {
       this.#jumpedAt = now();
       this.#loadFrom((video.currentTime += late));
     }
-    const speed = pace(video.playbackRate, late, this.#buffered, this.#adapter.cushion);
+    const speed = this.#pacer.rate({ late, buffered: this.#buffered, cushion: this.#adapter.cushion, delay: () => this.delay });
     if (speed !== video.playbackRate) video.playbackRate = speed;
   }
 }

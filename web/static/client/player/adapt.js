@@ -189,19 +189,3 @@ export class Adapter {
     [this.#level, this.#bits, this.#seconds] = [this.#renditions.indexOf(rendition), download.bits, took];
   }
 }
-
-/**
- * Returns the speed at which to play. Time is won back, and given, without a skip or a stop.
- * @param {number} speed The present one.
- * @param {number} late Seconds behind where the player should be.
- * @param {number} buffered
- * @param {number} cushion
- */
-export function pace(speed, late, buffered, cushion) {
-  // In a steady feed the buffer falls to the cushion less one part. Below that, a part is overdue, and a slow link needs more warning.
-  if (buffered < (cushion > 2 ? 0.8 : 0.6)) return 0.7;
-  if (late > (speed > 1.1 ? 0.1 : 0.4)) return buffered > 1 || speed > 1.1 ? 1.2 : 1.05;
-  if (late > (speed > 1 ? 0 : 0.08)) return 1.05;
-  if (late < (speed < 1 ? -0.1 : -0.5)) return 0.85;
-  return late < (speed < 1 ? 0 : -0.15) ? 0.95 : 1;
-}
