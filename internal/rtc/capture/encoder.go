@@ -105,7 +105,16 @@ func (c *Connection) measureLag() {
 	if c.sendOnly && (!c.lagMeasured || -lag < c.soundBehind) {
 		c.soundBehind, c.lagMeasured = -lag, true
 	}
+	if c.sendOnly && lag > max(0, c.videoLag) && !video.keepsItsDelay() {
+		return
+	}
 	if (lag-c.videoLag).Abs() > minSkew+minEncoding || lag != 0 && (lag-c.videoLag).Abs() > minEncoding {
 		c.videoLag = lag
 	}
+}
+
+// keepsItsDelay reports whether a track's frames come steadily, and as quickly as they ever have. An encoder's lookahead is such a delay.
+// The backlog of an encoder that lacks CPU grows or drains, so to delay the audio by it would leave a gap and bring no lip sync.
+func (t *track) keepsItsDelay() bool {
+	return t.heard.Sub(t.levelAt) >= promptEncoding && t.pace.even && t.level.Sub(t.offset.hi) <= steadyJitter
 }

@@ -50,3 +50,44 @@ func TestAnEncodersWrongReportsDelayNothing(t *testing.T) {
 		}
 	}
 }
+
+// playStarved has an encoder send prompt audio, and video that is as far behind as lag says. The encoder's reports are right,
+// and it answers an ICE check every 100 ms. each is given the bounds of every packet of audio, with its delay for lip sync.
+func playStarved(lag func(age time.Duration) time.Duration, each func(age time.Duration, s Bounds, delay time.Duration)) {
+	c := NewConnection(epoch, rtc.PCMU, 2*ms)
+	c.SendOnly()
+	for age := time.Duration(0); age < 5*time.Second; age += 20 * ms {
+		now := epoch.Add(age + ms)
+		if c.SentReport(false); age%(100*ms) == 0 {
+			c.Answered(now, 2*ms)
+		}
+		for kind, behind := range [rtc.Kinds]time.Duration{rtc.Video: lag(age)} {
+			ticks := func(d time.Duration) uint32 { return uint32(c.tracks[kind].codec.Ticks(epoch.Add(d))) }
+			if age%time.Second == 400*ms {
+				c.RTCP(now, []Report{report(rtc.Kind(kind), epoch.Add(age+time.Hour), ticks(age))}, nil)
+			}
+			h := rtc.Header{SSRC: uint32(kind), Seq: rtc.Seq(age / ms), Time: ticks(age - behind)}
+			if _, s := c.Packet(now, rtc.Kind(kind), h, false); rtc.Kind(kind) == rtc.Audio {
+				each(age, s, c.LipSync(rtc.Audio))
+			}
+		}
+	}
+}
+
+func TestAnEncodersAudioIsNotDelayedForVideoThatFallsEverFurtherBehind(t *testing.T) {
+	lag := func(age time.Duration) time.Duration { return time.Second + max(0, age-200*ms)*3/5 }
+	playStarved(lag, func(age time.Duration, _ Bounds, delay time.Duration) {
+		if delay != 0 {
+			t.Fatalf("at %v the audio is delayed by %v, which leaves a gap, though the video is %v behind", age, delay, lag(age))
+		}
+	})
+}
+
+func TestAnEncodersAudioIsPlacedThoughItsVideoIsUnsteady(t *testing.T) {
+	fitful := func(age time.Duration) time.Duration { return when(age%(80*ms) == 40*ms, 100*ms) }
+	playStarved(fitful, func(age time.Duration, s Bounds, _ time.Duration) {
+		if age > 300*ms && (s.Unbounded || s.Capture.Sub(epoch.Add(age)).Abs() > 10*ms) {
+			t.Fatalf("the audio of %v has the bounds %+v", age, s)
+		}
+	})
+}
