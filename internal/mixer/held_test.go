@@ -1,6 +1,7 @@
 package mixer
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -9,11 +10,14 @@ import (
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc/capture"
 	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // Nothing is committed or spooled, as when the stores and the mixer share a full disk. A relay sends a replay from long ago
 // only a few seconds ahead of the mixer's next part, so a room that has asked for one stops growing.
+// The test is not parallel, since it reads the heap.
 func TestARoomWhoseFeedIsHeldLeavesItsPacketsWithTheRelays(t *testing.T) {
 	withRig(t, func(ends [2]*farEnd, r *rig, _ func() time.Duration) {
 		r.close()
@@ -29,6 +33,27 @@ func TestARoomWhoseFeedIsHeldLeavesItsPacketsWithTheRelays(t *testing.T) {
 			m.change(p, func(now clock.Time) { p.room.Cut(now) })
 		}
 		needed := p.since
+		const packetSize, replayLead = 1000, 8 * time.Second
+		sent := 0
+		ends[0].set(func(f *farEnd) {
+			f.speech = func() (run trunk.Run) {
+				now := m.node.Clock.Now()
+				if sent++; f.since == needed && now.Sub(needed) > replayLead {
+					return run
+				}
+				packet := trunk.Packet{Seq: int64(sent), Bounds: capture.Bounds{Capture: now}, Payload: make([]byte, packetSize)}
+				return trunk.Run{Speaker: 1, Stream: trunk.NewStream(1, 1), Records: packet.Append(nil)}
+			}
+		})
+		// measure returns the live heap, and the bytes that the relay has got from the speaker.
+		measure := func() (heap, spoken float64) {
+			var stats runtime.MemStats
+			runtime.GC()
+			runtime.GC() // A pool's contents outlive one collection.
+			runtime.ReadMemStats(&stats)
+			ends[0].set(func(*farEnd) { spoken = float64(sent * packetSize) })
+			return float64(stats.HeapAlloc), spoken
+		}
 		expectAfter := func(hold time.Duration, subscriptions int) {
 			t.Helper()
 			for m.node.Clock.Now().Sub(needed) < hold {
@@ -47,6 +72,11 @@ func TestARoomWhoseFeedIsHeldLeavesItsPacketsWithTheRelays(t *testing.T) {
 		}
 		expectAfter(keptInput-time.Second, 1)
 		expectAfter(keptInput+time.Second, 2)
+		heapBefore, spokenBefore := measure()
 		expectAfter(10*time.Minute, 2)
+		if heap, spoken := measure(); heap-heapBefore >= (spoken-spokenBefore)/10 {
+			t.Errorf("the heap has grown by %.0f bytes, while the speaker has sent %.0f", heap-heapBefore, spoken-spokenBefore)
+		}
+		runtime.KeepAlive(m)
 	})
 }

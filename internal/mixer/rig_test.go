@@ -38,6 +38,8 @@ type farEnd struct {
 	scopes []trunk.Scope // of the subscriptions so far
 	since  clock.Time    // of the latest
 	dials  int
+	// speech, if it is set, gives the run of each batch while it is talking.
+	speech func() trunk.Run
 }
 
 func (f *farEnd) set(change func(*farEnd)) {
@@ -85,7 +87,12 @@ func (f *farEnd) batch() (b []byte) {
 		if scope == trunk.Copies {
 			b = f.appendCoverage(b, id)
 		} else if f.talking {
-			b = trunk.Message{Kind: trunk.Packets, ID: id, Run: trunk.Run{Source: f.source(), Encoder: f.encoder}}.Append(b)
+			var run trunk.Run
+			if f.speech != nil {
+				run = f.speech()
+			}
+			run.Source, run.Encoder = f.source(), f.encoder
+			b = trunk.Message{Kind: trunk.Packets, ID: id, Run: run}.Append(b)
 		}
 		if f.lost != 0 {
 			b = trunk.Message{Kind: trunk.Copied, ID: id, Source: feed.LossOf(f.source()), UpTo: f.lost}.Append(b)

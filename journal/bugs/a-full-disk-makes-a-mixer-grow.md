@@ -27,6 +27,6 @@ A lower bound needs the room to drop the packets that it holds, which we did not
 
 **Left.** A room is not covered while it composes refused parts again, since it must then keep their input. If its window fills before it has composed them all, it still grows as before. That takes a spool that has filled within 7 s, and then a kick or a mute.
 
-**Test.** `TestARoomWhoseFeedIsHeldLeavesItsPacketsWithTheRelays`. It replaces a test that fed packets to a room by hand, and so could not see a subscription end.
+**Test.** `TestARoomWhoseFeedIsHeldLeavesItsPacketsWithTheRelays`. It replaces a test that fed packets to a room by hand, and so could not see a subscription end. It also measures the heap through ten minutes of speech.
 
 **Role.** Mixer.
