@@ -24,7 +24,6 @@ Firefox's stale picture, and the second device that is dated by the first.
 - **The gate.** [An independent test](audits/the-gate-under-stalls-and-pauses.md#the-finds) has six finds that repeat, each with its scenario. One is a loss of a packet, and one puts up to 4 s of speech only in the quarantine. None has been traced in a relay.
 - **Shedding.** A relay on a host that steals drops video in the kernel, in cells that admission has filled and no more. [That broke `kept` by a frame](runs/against-0.8.0.md) in two valid runs of `main.yaml`. Whether the socket was short of room then was not measured.
 - **Seats.** [Two rooms' changes were not linearizable](runs/against-0.8.0.md) in a storm that collapsed. [An error of the lab's](bugs/the-lab-gave-a-signal-to-the-wrong-request.md) gives the same report, and is fixed. No record of that run is left to confirm it.
-- **Mixers.** Their headroom probably counts rooms that have just ended: with short-lived rooms they took 750 MB, where they had taken 220.
 - **Cells of different builds.** A request with a field that another cell's older build does not know gets that cell's 400, and not `unavailable`. No field is new since 0.8.0, so this shows only beside a cell of 0.7.0.
 - **Relays.** A cut-off relay quarantines all that was sent in a room where nobody was ever on air. A drain does not end beside an unreadable block.
 - **Control.** Admission takes too many small rooms that fill later.

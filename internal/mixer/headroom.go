@@ -32,8 +32,20 @@ func (m *mixer) keepHeadroom(ctx context.Context) {
 	}
 }
 
+// A roomCount is a mixer's own rooms. One that is over keeps its placement for 30 s, and no mixer would take it over.
+type roomCount struct{ live, over int }
+
+func (c *roomCount) add(p *assignment) {
+	if p.over {
+		c.over++
+	} else {
+		c.live++
+	}
+}
+
 // roomsToInherit returns how many more rooms a mixer would have, if another died and the rest shared the cell's rooms evenly.
-func roomsToInherit(inCell, own int, mixers []ledger.Node) int {
+// The ledger's count of those includes the rooms that are over, and each mixer is taken to have as many of them as this one.
+func roomsToInherit(inCell int, own roomCount, mixers []ledger.Node) int {
 	survivors := -1
 	for _, n := range mixers {
 		if n.State != ledger.Down {
@@ -43,7 +55,7 @@ func roomsToInherit(inCell, own int, mixers []ledger.Node) int {
 	if survivors <= 0 {
 		return 0
 	}
-	return max(0, inCell/survivors-own)
+	return max(0, (inCell-(survivors+1)*own.over)/survivors-own.live)
 }
 
 // nextHeadroom returns the bytes to keep for some rooms. They fall only slowly, since a takeover ends the need for the headroom

@@ -19,9 +19,20 @@ func TestAMixerKeepsHeadroomForItsShareOfADeadMixersRooms(t *testing.T) {
 		"one of two, after a death":   {1200, []ledger.Node{up, up, down}, 1200},
 		"the last one, after a death": {100, []ledger.Node{up, down}, 0},
 	} {
-		if got := roomsToInherit(2400, test.own, test.mixers); got != test.want {
+		if got := roomsToInherit(2400, roomCount{live: test.own}, test.mixers); got != test.want {
 			t.Errorf("%s expects %d of the cell's 2,400 rooms, want %d", name, got, test.want)
 		}
+	}
+}
+
+func TestAMixerKeepsNoHeadroomForRoomsThatHaveEnded(t *testing.T) {
+	var own roomCount
+	for i := range 1000 {
+		own.add(&assignment{over: i >= 100})
+	}
+	up := ledger.Node{State: ledger.Up}
+	if got := roomsToInherit(2000, own, []ledger.Node{up, up}); got != 100 {
+		t.Errorf("it expects %d rooms of a mixer that has 100 live ones and 900 that have ended", got)
 	}
 }
 

@@ -34,7 +34,7 @@ func hasBacklog(now, since clock.Time) bool { return since != 0 && now.Sub(since
 type roundReport struct {
 	heartbeat.Report
 	troubled []problem.InRoom
-	rooms    int
+	rooms    roomCount
 	made     time.Time
 }
 
@@ -60,12 +60,12 @@ func (m *mixer) report() {
 	replaying, awaited := map[*relay]bool{}, map[*relay]bool{}
 	var troubled []problem.InRoom
 	var syntheticRooms, realRooms Majority
-	held, anyLate := 0.0, false
+	held, anyLate, rooms := 0.0, false, roomCount{}
 	for _, relay := range m.relays {
 		anyLate = anyLate || relay.late(now) || relay.silent()
 	}
 	for _, p := range m.assignments {
-		if !p.claimed || p.over {
+		if rooms.add(p); !p.claimed || p.over {
 			continue
 		}
 		r.Backlog = r.Backlog || hasBacklog(now, p.backlog)
@@ -116,5 +116,5 @@ func (m *mixer) report() {
 		}
 	}
 	m.metrics.rooms.Set(float64(len(m.assignments)))
-	m.latest.Store(&roundReport{r, troubled, len(m.assignments), time.Now()})
+	m.latest.Store(&roundReport{r, troubled, rooms, time.Now()})
 }
