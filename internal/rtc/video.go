@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"image"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-
 	"kiteline.dev/kiteline/internal/media/avc"
 )
 
@@ -58,8 +56,8 @@ func FrameSize(c Codec, payload []byte) image.Point {
 		}
 		return image.Pt(int(binary.LittleEndian.Uint16(sizes)&sizeMask), int(binary.LittleEndian.Uint16(sizes[2:])&sizeMask))
 	}
-	var sps h264.SPS
-	if sps.Unmarshal(avc.FindSPS(payload)) != nil {
+	sps, err := avc.ReadSPS(avc.FindSPS(payload))
+	if err != nil {
 		return image.Point{}
 	}
 	return image.Pt(sps.Width(), sps.Height())

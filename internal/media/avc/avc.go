@@ -22,6 +22,9 @@ const (
 	fragmentStart, fragmentEnd = 0x80, 0x40
 )
 
+// firstMacroblockIsZero is the first bit of a slice's header.
+const firstMacroblockIsZero = 0x80
+
 var be = binary.BigEndian
 
 // Type returns the type of a NAL unit or an RTP payload that is not empty.
@@ -58,6 +61,31 @@ func FindSPS(payload []byte) []byte {
 		}
 	}
 	return nil
+}
+
+// ReadSPS reads a sequence parameter set. Some cameras cut theirs short within its VUI, which comes last, and decoders accept that.
+// The VUI then has only the fields that came.
+func ReadSPS(unit []byte) (sps h264.SPS, err error) {
+	if err = sps.Unmarshal(unit); sps.VUI != nil {
+		err = nil
+	}
+	return sps, err
+}
+
+// OpensLaterSlice reports whether a payload begins with a slice that is not its picture's first. Some senders set
+// the marker bit after every slice, so a marker before such a payload does not end the frame (RFC 6184, section 5.1).
+func OpensLaterSlice(payload []byte) bool {
+	later := func(unit []byte) bool { return len(unit) > 1 && IsSlice(Type(unit)) && unit[1]&firstMacroblockIsZero == 0 }
+	if len(payload) < 2 {
+		return false
+	}
+	if Type(payload) == h264.NALUTypeFUA {
+		return payload[1]&fragmentStart != 0 && later(payload[1:])
+	}
+	for unit := range wholeUnits(payload) {
+		return later(unit)
+	}
+	return false
 }
 
 var (

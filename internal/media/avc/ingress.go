@@ -148,7 +148,6 @@ func (in *Ingress) read(p *Packet, f *frame) (sps, opens, b bool) {
 }
 
 func (in *Ingress) readSlice(unit []byte, f *frame) (opens, b bool) {
-	const firstMacroblockIsZero = 0x80
 	if len(unit) < 2 || unit[1]&firstMacroblockIsZero == 0 {
 		return false, false
 	}

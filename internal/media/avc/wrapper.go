@@ -69,8 +69,8 @@ func hasIDR(payload []byte) bool {
 // returns none for a picture that is over 1080p, or is not progressive 4:2:0.
 func BlankIDR(spsUnit []byte) [][]byte {
 	const maxMacroblocks, maxFragment, high, chroma420 = 120 * 68, 1100, 100, 1
-	var sps h264.SPS
-	if sps.Unmarshal(spsUnit) != nil || !sps.FrameMbsOnlyFlag || sps.ProfileIdc >= high && sps.ChromaFormatIdc != chroma420 {
+	sps, err := ReadSPS(spsUnit)
+	if err != nil || !sps.FrameMbsOnlyFlag || sps.ProfileIdc >= high && sps.ChromaFormatIdc != chroma420 {
 		return nil
 	}
 	macroblocks := (uint64(sps.PicWidthInMbsMinus1) + 1) * (uint64(sps.PicHeightInMapUnitsMinus1) + 1)

@@ -116,8 +116,8 @@ func (a *accessUnit) readEntry(units [][]byte, firstSlice int) {
 // readSPS returns the geometry of a sequence parameter set, and sets what it says of a look. The decoder does the cropping.
 func readSPS(unit []byte, look *job.Look) (geometry, error) {
 	const baseline, main, high, chroma420 = 66, 77, 100, 1
-	var sps h264.SPS
-	if err := sps.Unmarshal(unit); err != nil {
+	sps, err := avc.ReadSPS(unit)
+	if err != nil {
 		return geometry{}, fmt.Errorf("an SPS cannot be read: %w", err)
 	}
 	// Parsers disagree about the layout of the other profiles' SPS, so we could not trust its numbers.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/avc"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/trunk"
@@ -99,11 +100,16 @@ func frameLength(packets []packet) (n int, whole bool) {
 		case len(p.Payload) == 0:
 		case p.Time != first.Time:
 			return i, true // The sender set no marker.
-		case p.Marker:
+		case p.Marker && (i+1 == len(packets) || !packets[i+1].continues(p)):
 			return i + 1, true
 		}
 	}
 	return len(packets), false
+}
+
+// continues reports whether p has a further slice of the picture of another packet, whatever that one's marker says.
+func (p *packet) continues(last *packet) bool {
+	return p.Time == last.Time && !p.VP8 && avc.OpensLaterSlice(p.Payload)
 }
 
 func (l *layer) decodeFrame(packets []packet, to *speaker, g *grid, report *Report) bool {

@@ -16,6 +16,7 @@ import (
 	"github.com/pion/rtp/codecs"
 
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/avc"
 	"kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/wire/trunk"
 )
@@ -152,6 +153,17 @@ func TestFFmpegPlaysATrackInStepThroughGapsAndChangesOfSizeAndConnection(t *test
 			}
 		})
 	}
+}
+
+func TestATrackHasWholePicturesThoughEachSliceHasTheMarker(t *testing.T) {
+	t.Parallel()
+	s, sliced := newShow(t), film(t, "160x96", encoders["h264"]+" -slices 3")
+	packets := send(t, sliced, 1, 0, time.Second)
+	for i := 1; i < len(packets); i++ {
+		packets[i-1].Marker = packets[i-1].Marker || avc.OpensLaterSlice(packets[i].Payload)
+	}
+	s.addPart(chunksOf(3, packets))
+	wantPictures(t, s.download("3-h264.mkv"), seen(t, sliced, time.Second))
 }
 
 func TestASpeakerWhoChangesCodecsHasASecondFile(t *testing.T) {

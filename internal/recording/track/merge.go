@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/avc"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/rtc/capture"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -211,6 +212,11 @@ func area(key *Packet) int {
 	return size.X * size.Y
 }
 
+// hasLaterSlice reports whether packet i has a further slice of the queue's first picture.
+func (q *queue) hasLaterSlice(i int) bool {
+	return q.Codec == media.H264 && q.packets[i].Time == q.packets[0].Time && avc.OpensLaterSlice(q.packets[i].Payload)
+}
+
 // take removes a queue's first frame. It returns nil for padding, for a frame that is
 // all borrowed, and for a picture that a simulcast layer no smaller has shown.
 func (m *merger) take(q *queue) []Packet {
@@ -222,7 +228,7 @@ func (m *merger) take(q *queue) []Packet {
 	} else if sibling && video {
 		q.passed = true // A decoder that follows the sibling could make nothing of it.
 	}
-	for video && n < len(q.packets) && !q.packets[n-1].Marker {
+	for video && n < len(q.packets) && (!q.packets[n-1].Marker || q.hasLaterSlice(n)) {
 		if p := &q.packets[n]; p.Time != first.Time && len(p.Payload) > 0 {
 			q.packets[n-1].Marker = p.Seq == q.packets[n-1].Seq+1 // The sender sets none.
 			break
