@@ -35,6 +35,7 @@ func TestGStreamerIsInTheFeedWithinThreeSeconds(t *testing.T) {
 		flags   []string
 		room    room.ID
 		encoder *exec.Cmd
+		offered time.Time
 		first   int // the last segment that ends within 3 s of the offer
 	}{
 		{flags: []string{"--kbps=800", "--careless", "--wait=1"}},
@@ -45,15 +46,23 @@ func TestGStreamerIsInTheFeedWithinThreeSeconds(t *testing.T) {
 		r.room = c.createRoom(api.NewRoom{Speakers: 1}).ID // a real one, by default
 		eventually(t, "a feed", func() bool { n, _ := c.segments(r.room); return n > 0 })
 		r.encoder = c.startEncoder(r.room, r.flags...)
-		r.first = c.firstSegmentAfter(r.room, time.Now()) + 1
+		r.offered = time.Now()
+		r.first = c.firstSegmentAfter(r.room, r.offered) + 1
 	}
 	for _, r := range runs {
 		last := r.first + 3 // A picture that was only being held would be gone from this one.
 		eventually(t, "the feed to go on", func() bool { n, _ := c.segments(r.room); return n > last })
+		// An encoder that is held up can miss one segment for each second that it loses, or part of one.
+		stolen, missed := stolenBetween(r.offered, r.offered.Add(7*time.Second)), time.Duration(0)
 		for n := r.first; n <= last; n++ {
-			if s := c.look(r.room, n); s.seen != ann.name || !strings.Contains(s.heard, ann.name) {
-				t.Errorf("with %v, segment %d of %d to %d has %+v", r.flags, n, r.first, last, s)
+			s, report := c.look(r.room, n), t.Errorf
+			if s.seen == ann.name && strings.Contains(s.heard, ann.name) {
+				continue
 			}
+			if nobodyElse := s.seen == "" || s.seen == ann.name; nobodyElse && missed < stolen {
+				report, missed = lateByTheHost(t).Errorf, missed+time.Second
+			}
+			report("with %v, segment %d of %d to %d has %+v, and the host stole %v", r.flags, n, r.first, last, s, stolen)
 		}
 		check(r.encoder.Process.Signal(os.Interrupt))
 		eventually(t, "the seat to be given back", func() bool { return must(c.operator.Room(t.Context(), r.room)).Speakers == 0 })

@@ -135,18 +135,62 @@ type ride struct {
 	Seconds, Played, MostBehind, Slowed float64
 	Stalls, Seeks                       int
 	Heights                             []int // of the picture, in turn
+	// These have times in milliseconds since 1970.
+	StalledAt []int64
+	Spells    []lateSpell
+}
+
+// A lateSpell is a time in which the page was over 4 s behind. If it was so from the first, From is when the page was opened.
+type lateSpell struct {
+	From, WorstAt int64
+	MostBehind    float64
+	Seeks         int
+	Over          bool
+}
+
+// withoutSteal returns the ride less what the host's steal explains. That is each spell whose excess is no more than was
+// stolen by its worst moment, and each stall that came just after steal.
+func (r ride) withoutSteal(t *testing.T) ride {
+	r.MostBehind = min(r.MostBehind, 4)
+	for _, s := range r.Spells {
+		stolen := stolenBetween(time.UnixMilli(s.From), time.UnixMilli(s.WorstAt))
+		if s.MostBehind > 4+stolen.Seconds() {
+			r.MostBehind = max(r.MostBehind, s.MostBehind)
+			continue
+		}
+		lateByTheHost(t).Errorf("the page was %.1f s behind, and the host stole %v", s.MostBehind, stolen)
+		if r.Seeks -= s.Seeks; !s.Over {
+			r.Played += s.MostBehind - 4
+		}
+	}
+	for _, at := range r.StalledAt {
+		if stolen := stolenBetween(time.UnixMilli(at), time.UnixMilli(at)); stolen > 0 {
+			lateByTheHost(t).Errorf("the page stalled, and the host had just stolen %v", stolen)
+			r.Stalls--
+		}
+	}
+	return r
 }
 
 func (b *browser) noteRide() {
 	eval[any](b, `
-		const r = window.ride = {Seconds: 0, Played: 0, MostBehind: 0, Slowed: 0, Stalls: 0, Seeks: 0, Heights: []};
+		const r = window.ride = {Seconds: 0, Played: 0, MostBehind: 0, Slowed: 0, Stalls: 0, Seeks: 0, Heights: [], StalledAt: [], Spells: []};
 		setTimeout(() => {
 			const [began, from] = [performance.now(), feed.currentTime];
-			feed.addEventListener("waiting", () => r.Stalls++);
-			feed.addEventListener("seeking", () => r.Seeks++);
+			let spell, inTimeAt = Math.round(performance.timeOrigin);
+			feed.addEventListener("waiting", () => (r.Stalls = r.StalledAt.push(Date.now())));
+			feed.addEventListener("seeking", () => (r.Seeks++, spell && spell.Seeks++));
 			setInterval(() => {
 				[r.Seconds, r.Played] = [(performance.now() - began) / 1000, feed.currentTime - from];
-				r.MostBehind = Math.max(r.MostBehind, parseFloat(behind.textContent) || 99);
+				const delay = parseFloat(behind.textContent) || 99;
+				r.MostBehind = Math.max(r.MostBehind, delay);
+				if (delay <= 4) {
+					if (spell) spell.Over = true;
+					[spell, inTimeAt] = [undefined, Date.now()];
+				} else if (!spell || delay > spell.MostBehind) {
+					if (!spell) r.Spells.push((spell = {From: inTimeAt, Seeks: 0}));
+					[spell.MostBehind, spell.WorstAt] = [delay, Date.now()];
+				}
 				if (feed.playbackRate < 0.8) r.Slowed += 0.1;
 				if (r.Heights.at(-1) !== feed.videoHeight) r.Heights.push(feed.videoHeight);
 			}, 100);
@@ -176,7 +220,8 @@ func watchHoldups(t *testing.T) *holdups {
 // download that is given up cannot take its connection, and all that is queued there, with it.
 //
 // A fall leaves the player about 0.3 s to spare, both in its buffer and under the 4 s. So each holdup of the machine
-// excuses one stall and its own length, and a run that needs that counts as late. `scripts/bench viewers` excuses nothing.
+// excuses one stall and its own length, and a run that needs that counts as late. Steal comes in shorter holdups,
+// and what it explains is a known bug. `scripts/bench viewers` excuses nothing.
 //
 //e2e:cores 8
 func TestTheWatchPagePlaysTwoMinutesOnOneMegabitAndThroughAFallFromFive(t *testing.T) {
@@ -209,6 +254,8 @@ func TestTheWatchPagePlaysTwoMinutesOnOneMegabitAndThroughAFallFromFive(t *testi
 		t.Logf("%s: %+v; the machine was held up %d times, for %.1f s in all", name, r, times, seconds)
 		if os.Getenv("KITELINE_BENCH") != "" {
 			times, seconds = 0, 0
+		} else {
+			r = r.withoutSteal(t)
 		}
 		if r.Stalls > times || r.Seeks > 0 || r.MostBehind > 4+seconds || r.Played < r.Seconds-2 || r.Heights[len(r.Heights)-1] != 360 {
 			t.Errorf("on %s the page did not play straight through, in 360p and within 4 s of live", name)
