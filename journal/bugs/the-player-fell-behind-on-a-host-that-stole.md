@@ -21,7 +21,8 @@ A fast link has no cushion to spare, and is as before.
 | after | 4.5 and 4.6 s, and 3.6 and 3.7 s |
 | after, with 60% stolen four times | 4.9 and 5.4 s |
 
-Other programs kept the machine full in all four runs, and three cores are fewer than the test asks for. In the last, the feed itself was up to 3.5 s late, which no player can hide. That remains a known issue.
+Other programs kept the machine full in all four runs, and three cores are fewer than the test asks for. In the last, the feed itself was up to 3.5 s late, which no player can hide. That remains [a known issue](../lateness-under-steal.md), and the test accepts it up to the steal that it measures around each late spell.
+Under the runner's `-steal 0.7` on three cores, the viewers were then at most 4.9 s behind and stalled once, in spells that each took 2 to 4 s of the cores.
 
 **Not taken.**
 
