@@ -6,8 +6,8 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 | role | open | limits | closed |
 |---|---|---|---|
-| [Relay](#relay) | 13 | 6 | 132 |
-| [Mixer](#mixer) | 5 | 1 | 68 |
+| [Relay](#relay) | 13 | 6 | 133 |
+| [Mixer](#mixer) | 3 | 1 | 71 |
 | [Control](#control) | 10 | 1 | 149 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
 | [Store](#store) | 1 | 2 | 81 |
@@ -112,6 +112,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A return within a stall was taken for prompt, and its video stayed in the quarantine](a-stalled-return-was-taken-for-prompt.md)
 - [A standby discarded a dead primary's last packets](a-standby-discarded-a-dead-primarys-last-packets.md)
 - [A standby vouched for speech that only the primary had](a-standby-vouched-for-what-it-lacked.md)
+- [An encoder that lacked CPU was silent in the feed, though its sound came promptly](a-starved-encoders-video-held-up-its-sound.md)
 - [A starved sender's report backdated muted speech](a-starved-senders-report-backdated-muted-speech.md)
 - [A successor saved late video without its keyframe](a-successor-lacked-the-keyframe-of-late-video.md)
 - [An RTT that a stall had swollen condemned speech after an unmute](a-swollen-rtt-condemned-speech.md)
@@ -183,9 +184,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 **Open**
 
 - [A feed that has fallen far behind takes as long again to be live (open)](a-feed-far-behind-is-slow-to-be-live.md)
-- [Video whose every slice has the marker bit never reaches the feed](a-marker-on-each-slice-freezes-video.md)
 - [A second device's speech was dated by the first one's clock](a-second-device-was-dated-by-the-first.md)
-- [Video whose SPS ends early never reaches the feed](a-short-sps-loses-the-video.md)
 - [A burst of timed messages takes a segment over its BANDWIDTH](timed-messages-exceed-the-bandwidth.md)
 
 **Limits**
@@ -213,8 +212,10 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A guest's toggling erased another guest from the recording](a-guests-toggling-erased-another.md)
 - [An exit that the mixer heard of late left a gap in the recording](a-late-exit-left-a-gap.md)
 - [A speaker on a long path was left out of the feed](a-long-path-was-left-out.md)
+- [Video whose every slice has the marker bit never reached the feed](a-marker-on-each-slice-freezes-video.md)
 - [A mixer that was behind the ledger dropped the first video after an unmute](a-mixer-dropped-video-after-an-unheard-unmute.md)
 - [A mixer forgot the keyframe after a long pause of the video](a-mixer-forgot-the-keyframe-after-a-long-pause.md)
+- [A mixer kept memory for rooms that had ended](a-mixer-kept-memory-for-ended-rooms.md)
 - [A mixer that had the ledger and no relay recorded silence](a-mixer-with-no-relay-records-silence.md)
 - [A mixer's own pause counted against the standby](a-mixers-pause-counted-against-the-standby.md)
 - [A room that was moved just before an outage lost its pictures](a-move-before-an-outage-lost-it.md)
@@ -229,6 +230,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A segment exceeded its playlist's BANDWIDTH](a-segment-exceeds-its-bandwidth.md)
 - [A shared screen sometimes misses its first seconds](a-shared-screen-starts-late.md)
 - [A short pause of its relay left an encoder out of the recording](a-short-pause-left-an-encoder-out.md)
+- [Video whose SPS ends early never reached the feed](a-short-sps-loses-the-video.md)
 - [A feed that caught up waited for a dead relay at a long silence](a-silence-was-taken-for-a-loss.md)
 - [A mixer whose codec once started slowly never mixed a real room](a-slow-codec-trial-was-final.md)
 - [A slow encoder showed video from before an unmute](a-slow-encoder-showed-muted-video.md)
@@ -699,6 +701,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A browser without signaling played a seat's next speaker under the last one's name](the-next-speaker-played-under-the-last-name.md)
 - [The pages do not load under a public URL with a path](the-pages-ignore-a-public-urls-path.md)
 - [The pages misled, or gave bare words](the-pages-misled-or-gave-bare-words.md)
+- [Our player fell over 4 s behind, with no stall, on a host that stole its cores](the-player-fell-behind-on-a-host-that-stole.md)
 - [The studio came back with a token that had been replaced](the-studio-forgot-its-renewed-token.md)
 - [The studio forgot switches and names, and ignored a new link](the-studio-forgot-switches-names-and-links.md)
 - [The studio lost signaling once all its control nodes had been replaced](the-studio-outlived-its-control-nodes.md)
