@@ -75,7 +75,9 @@ func ReadSPS(unit []byte) (sps h264.SPS, err error) {
 // OpensLaterSlice reports whether a payload begins with a slice that is not its picture's first. Some senders set
 // the marker bit after every slice, so a marker before such a payload does not end the frame (RFC 6184, section 5.1).
 func OpensLaterSlice(payload []byte) bool {
-	later := func(unit []byte) bool { return len(unit) > 1 && IsSlice(Type(unit)) && unit[1]&firstMacroblockIsZero == 0 }
+	later := func(unit []byte) bool {
+		return len(unit) > 1 && IsSlice(Type(unit)) && unit[1]&firstMacroblockIsZero == 0
+	}
 	if len(payload) < 2 {
 		return false
 	}
