@@ -12,7 +12,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 | [Ledger](#ledger) | 4 | 1 | 40 |
 | [Store](#store) | 1 | 2 | 81 |
 | [Edge](#edge) | 2 | 1 | 44 |
-| [Clients](#clients) | 2 | 0 | 54 |
+| [Clients](#clients) | 2 | 0 | 55 |
 | [Operation](#operation) | 0 | 0 | 25 |
 | [Tests](#tests) | 5 | 0 | 20 |
 
