@@ -21,7 +21,7 @@ What the sender claims is kept all the same, and lowers the lower bound. To disc
 
 The lower bound on arrival has only the forward date. So within a burst it stays at the burst's start, or at the last round trip, until later packets raise it. A silence counts as part of the burst that ends it, and a steady second ends a burst.
 
-A repair takes the earlier of the dates from the packets on both sides of its gap, and no less than the lower bound of the one before. Later packets raise that only if the audio kept its pace across the gap. A repair that follows the first packet to pass the gate passes too.
+A repair takes the earlier of the dates from the packets on both sides of its gap, and no less than the lower bound of the one before. Later packets raise that if the audio kept its pace across the gap, and otherwise as far as the date that is counted forward from what came before it. With no packet before it, that is an earlier sender report or the connection's start. A repair that follows the first packet to pass the gate passes too.
 A packet counts as a repair if it was overtaken, rebuilt from RED or FEC, or NACKed. A guess counts until a probe that left 1 s later has been answered, and longer by any queue that the sender has shown.
 
 ## Options

@@ -18,6 +18,9 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32, repair bool)
 		Backlog: c.capture.Backlog(ssrc), Delayed: c.mayHaveQueued(now, p, ssrc),
 		Repair: repair, Connected: c.greeted, Probed: c.probedAt(), Unqueued: c.capture.Unqueued(ssrc),
 	}
+	if repair {
+		a.ByOpeningReport = c.capture.ByOpeningReport(now, ssrc, p.Time)
+	}
 	if !p.Unbounded { // Its bounds rest on round trips too, and unlike the last probe they keep up with the media.
 		a.Probed = max(a.Probed, p.Earliest())
 	}

@@ -1,6 +1,6 @@
 # A muted speaker's first packet went to the quarantine, seconds into the mute
 
-This bug is open.
+It is fixed but for a connection on which no sender report comes before the first packet.
 
 **Found by** runs that compared two builds of the relay, with the rooms of `main.yaml` or `stock.yaml` and no faults.
 
@@ -18,8 +18,20 @@ So the speaker had not spoken since connecting, and their first packet was lost 
 | option | verdict |
 |---|---|
 | Date such a repair by the packet after it. | Rejected. Timestamps may stand still between two packets, so the repair may be speech from before the mute, which would then be dropped. [The same doubt](../two-witnesses.md#what-it-costs) quarantines speech at a first visit to a relay. |
-| Take a sender report whose packet count is 0 as proof that nothing was sent before it. | Not built. It is a new kind of evidence, and a browser may send no report before its first packet. |
+| Take a sender report whose packet count is 0 as what came before it. | **Chosen.** It needs no new rule: the report gives the repair's forward date, and the packet after it must agree. |
+| Take the original, if it comes unasked just after its copy in RED, as proof that the packet was only overtaken. | Not built. It does nothing for a packet that was lost. |
+| Ask for a report on the standby's connection. | Not built. A browser writes none before its first packet, and a muted speaker's report tells a relay that they listen there. |
+| Let the packet after it show a repair to be off air, though never on air. | Not built. It would drop the end of an on-air visit that was lost whole. |
 
-**Test.** `TestTheFirstSpeechOfAMutedSpeakerIsDropped` is expected to fail. Without the loss, the same packets are all dropped. So they are if the first is only overtaken and not rebuilt, as in our first form of the test.
+[An independent test](../audits/the-gate-under-stalls-and-pauses.md#3-a-first-packet-of-speech-that-is-overtaken-is-unheard-and-only-in-the-quarantine) found the same on air, where the packet was unheard and in no track. It needed no mute at a relay that had taken the room over:
+a first packet's own lower bound is 30 s early until later packets raise it, and nothing raised a repair's, even as far as the connection's start.
+
+**Fix.** A repair has a forward date, from the packet before it, or else from such a report or the connection's start. Later packets raise its lower bound up to that date. The date is too late only if the timestamps have jumped ahead, and the later packets' only if they have stood still.
+A report counts only if its timestamp is before the packet's, and if the date that it gives is not in the future.
+
+**What is left.** A browser's first packet at its standby has only the connection's start. That is the audit's sixth find. Our Go clients send a report as they move.
+
+**Tests.** `TestASenderReportDatesAFirstPacketThatIsRepaired`, `TestTheStartOfItsConnectionDatesAFirstPacketThatIsRepaired` and `TestTheFirstSpeechOfAMutedSpeakerIsDropped`. `TestNoSenderReportDatesAVisitThatWasLostUnderAMuteAsOnAir` plays the twin.
+`TestAMutedSpeakersFirstPacketAtTheStandbyIsDroppedIfItIsRepaired` is expected to fail.
 
 **Role.** Relay.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/rtc/capture"
@@ -12,7 +11,7 @@ import (
 )
 
 // firstSpeechInAMute plays a speaker who is silent from their join until 10 s into a mute. It returns how many of their packets go to
-// the quarantine. If lost is set, their first packet is rebuilt from the RED of their second.
+// the quarantine. If lost is set, their first packet is rebuilt from the RED of their second, and a sender report has come before it.
 func firstSpeechInAMute(t *testing.T, lost bool) (quarantined int) {
 	r := &rig{T: t, now: start, stalled: true, forwarded: map[int64]bool{}, exits: map[int64]Departure{}, interim: map[int64]Departure{}}
 	r.Conditions = Conditions{Timeline: new(Timeline), Transit: 2 * delay, HeardUpTo: room.Never}
@@ -27,6 +26,7 @@ func firstSpeechInAMute(t *testing.T, lost bool) (quarantined int) {
 		p := trunk.Packet{Seq: first, Time: first * 160, Payload: make([]byte, 160)}
 		p.Bounds = capture.Bounds{Capture: capturedAt(first), Error: delay}
 		a := Arrival{SSRC: audioSSRC, Bounds: p.Bounds, Earliest: p.Earliest(), Gate: r.Gates[rtc.Audio], Repair: true, Connected: start}
+		a.ByOpeningReport = p.Earliest()
 		if r.Admit(r.now, &p, &a).Queued {
 			r.entered++
 		}
@@ -50,6 +50,7 @@ func TestTheFirstSpeechOfAMutedSpeakerIsDropped(t *testing.T) {
 	if n := firstSpeechInAMute(t, false); n > 0 {
 		t.Errorf("%d packets are in the quarantine, though none was lost", n)
 	}
-	bug := knownbug.Expect(t, "A muted speaker's first packet of speech can go to the quarantine")
-	bug.Measure("packets from 10 s into a mute in the quarantine", float64(firstSpeechInAMute(t, true)), 0, 1)
+	if n := firstSpeechInAMute(t, true); n > 0 {
+		t.Errorf("%d packets are in the quarantine, since the first was lost", n)
+	}
 }

@@ -22,6 +22,8 @@ type step struct {
 	earliest clock.Time
 	// due is its arrival. For a repair, it is when the packet would have come at the pace of the packet before it.
 	due clock.Time
+	// forward is a repair's lower bound by what came before it alone. It is too late only if the timestamps have jumped ahead since.
+	forward clock.Time
 	evident
 }
 
@@ -80,14 +82,14 @@ func (o *order) learn(entries []entry) {
 // lead dates a repair by s, which is the last packet before it that arrived, or zero.
 func (s *step) lead(a *Arrival, repair step) step {
 	if s.due == 0 {
-		repair.earliest, repair.evident = min(repair.earliest, a.Connected), evident{}
+		repair.earliest, repair.forward, repair.evident = min(repair.earliest, a.Connected), max(a.Connected, a.ByOpeningReport), evident{}
 		if a.Repair {
 			repair.due = a.Connected
 		}
 		return repair
 	}
 	apart := max(0, repair.media.Sub(s.media))
-	repair.earliest = min(repair.earliest, s.earliest.Add(apart))
+	repair.earliest, repair.forward = min(repair.earliest, s.earliest.Add(apart)), max(s.earliest, s.forward).Add(apart)
 	repair.due, repair.evident = min(repair.due, s.due.Add(apart)), evident{s.unqueued.Add(apart), s.probed}
 	return repair
 }

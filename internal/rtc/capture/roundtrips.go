@@ -22,8 +22,9 @@ type Report struct {
 // An earlyReport came before any packet had shown which track its SSRC is.
 type earlyReport struct {
 	Report
-	sent interval
-	at   clock.Time
+	sent   interval
+	probed clock.Time // it left its sender after this
+	at     clock.Time
 }
 
 // SentReport notes that we have sent a sender report, and whether the speaker has media to receive. A browser answers sender
@@ -121,7 +122,7 @@ func (c *Connection) RTCP(now clock.Time, reports []Report, answer *ReceiverRepo
 			c.report(now, t, r, sent)
 			continue
 		}
-		c.keepEarly(earlyReport{r, sent, now})
+		c.keepEarly(earlyReport{r, sent, c.probedAt, now})
 	}
 }
 
@@ -141,6 +142,18 @@ func (c *Connection) keepEarly(r earlyReport) {
 	if old := &c.early[0]; old.SSRC != r.SSRC || r.sent.width() <= old.sent.width() || r.at.Sub(old.at) > settleTime {
 		*old = r
 	}
+}
+
+// ByOpeningReport returns the lower bound that a sender report from before a track's first packet puts on a packet's capture time, or 0.
+// Such a report counts no packets, so timestamps that have stood still can make this bound only too early.
+func (c *Connection) ByOpeningReport(now clock.Time, ssrc uint32, ticks int64) clock.Time {
+	for _, r := range c.early {
+		since := c.trackOf(ssrc).codec.Time(int64(int32(uint32(ticks) - r.Time))).Sub(0)
+		if bound := r.probed.Add(since - since/driftDivisor); r.SSRC == ssrc && r.Packets == 0 && since > 0 && bound <= now {
+			return bound
+		}
+	}
+	return 0
 }
 
 // report takes in a sender report that was written within an interval of room time.
