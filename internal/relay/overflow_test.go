@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,6 +25,9 @@ type starvedLoop struct {
 	cpu   float64
 	stall time.Duration // of the next read
 	flood int           // datagrams from strangers in each millisecond
+	// burst draws for how long the host lets the loop run, and for how long it then takes the core. It is nil on a quiet host.
+	burst   func() (runs, stolen time.Duration)
+	burstAt time.Time
 
 	filledTo       time.Time
 	waiting        []queued
@@ -108,7 +112,14 @@ func (m *starvedLoop) Read(b *rtc.Batch) []rtc.Datagram {
 	return datagrams
 }
 
-func (m *starvedLoop) work(cost time.Duration) { time.Sleep(time.Duration(float64(cost) / m.cpu)) }
+func (m *starvedLoop) work(cost time.Duration) {
+	time.Sleep(time.Duration(float64(cost) / m.cpu))
+	for m.burst != nil && !time.Now().Before(m.burstAt) {
+		runs, stolen := m.burst()
+		time.Sleep(stolen)
+		m.burstAt = m.burstAt.Add(stolen + runs)
+	}
+}
 
 // runFor takes steps as [loop.run] does. Sending takes a tenth of a core, and at most one tick of each room is due at a time.
 func (m *starvedLoop) runFor(d time.Duration, cpu float64) {
@@ -171,6 +182,31 @@ func TestAStallThatTheSocketHoldsCostsNoVideo(t *testing.T) {
 			}
 		})
 	}
+}
+
+// steal has the host take a share of the core, in bursts of random lengths.
+func (m *starvedLoop) steal(share float64, longest time.Duration) {
+	random := rand.New(rand.NewPCG(1, 2))
+	m.burstAt, m.burst = time.Now(), func() (runs, stolen time.Duration) {
+		mean := float64(longest) / 2 * (1 - share) / share
+		return time.Duration(random.ExpFloat64() * mean), time.Duration(random.Float64() * float64(longest))
+	}
+}
+
+// Two long bursts in a row fill a third of a full loop's socket, and look like the start of an overload.
+func TestAFullLoopShedsNoVideoOnAHostThatStealsAFifth(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "A full relay on a host that steals can drop a moment of video")
+	withStarvedLoop(t, func(t *testing.T, m *starvedLoop) {
+		const lasts = time.Minute
+		m.steal(0.2, 200*ms)
+		m.runFor(lasts, 1)
+		m.burst = nil
+		if m.expectRecovery(t); m.audioLost > 0 {
+			t.Errorf("%d datagrams of audio were lost", m.audioLost)
+		}
+		bug.Measure("the percentage of video that was shed", 100*float64(m.videoShed)/float64(videoPerMs*lasts/ms), 0, 0.2)
+	})
 }
 
 // Linux makes room only once a quarter of the buffer has been read. From then on, the room must go to audio.

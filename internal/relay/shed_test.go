@@ -162,6 +162,20 @@ func TestIncomingVideoIsDroppedOnlyWhileTheLoopCannotReadIt(t *testing.T) {
 	}
 }
 
+// The host takes the core again each time that the loop begins to catch up.
+func TestShortBacklogsInASocketWithRoomCostNoVideo(t *testing.T) {
+	q := queue{now: epoch}
+	for range 20 {
+		for range 5 {
+			q.run(maxLateness, 0)
+			if _, most := q.run(maxLateness, 0.1); most > 0 {
+				t.Fatalf("a backlog of %v cost %d lots of video", q.backlog, most)
+			}
+		}
+		q.run(400*ms, 1)
+	}
+}
+
 func TestALateLoopTakesItsOwnDelayForNoListenersQueue(t *testing.T) {
 	c, guests := startStock(t, rtc.StockFormats, clean, clean)
 	r, listener := c.relays[primary], guests[0]
