@@ -10,7 +10,9 @@
 | Timestamps that fall behind and catch up leak | [Two witnesses](two-witnesses.md) ended every other leak by a sender's clock that had been shown. This one is the twin of an honest backlog. |
 | Speech that is resent at a first visit to a relay stays in the quarantine | The rule that dates a repair by its predecessor brought this in. To date it by the other relay's last packet [ended it, and leaked](two-witnesses.md#what-it-costs). A safe fix needs a new message between relays. |
 | Random shows with stalls, wrong clocks and queues in the sender leak or lose | [Four causes are fixed,](bugs/random-shows-misdated-media.md) and the rate on fresh seeds has not fallen. |
-| A connection's first packet goes to the quarantine if it is a repair | [Two ways to date it were weighed.](bugs/a-first-packet-in-a-mute-is-quarantined.md) It breaks `absent` in most large runs without faults, and so could fail a small scenario in CI. |
+| A browser's first packet to its standby goes to the quarantine if it is a repair | [A sender report now dates a first packet,](bugs/a-first-packet-in-a-mute-is-quarantined.md) and a browser sends its standby none. It can still break `absent` after a kick. |
+| Speech before a mute stays in the quarantine if its link never drains | [It was traced.](bugs/a-backlog-that-stands-is-quarantined.md) The only other witness is the sender's clock, which would leak. |
+| A full relay drops video when its host steals | [Two higher thresholds and a quicker recovery](bugs/a-host-that-stole-cost-video.md) shed far less in a model, and lost more speech. |
 | A relay that dies just after missing an unmute loses up to 3 s | Saving that speech at once would put the start of every mute on disk. |
 | The webhook's last second of events is lost with the ledger | [Events are saved twice a second,](bugs/a-recovery-lost-what-only-the-ledger-had.md) and no change waits for that. |
 
@@ -21,11 +23,9 @@ Firefox's stale picture, and the second device that is dated by the first.
 
 ## Reported, with no test yet
 
-- **The gate.** [An independent test](audits/the-gate-under-stalls-and-pauses.md#the-finds) has six finds that repeat, each with its scenario. One is a loss of a packet, and one puts up to 4 s of speech only in the quarantine. None has been traced in a relay.
-- **Shedding.** A relay on a host that steals drops video in the kernel, in cells that admission has filled and no more. [That broke `kept` by a frame](runs/against-0.8.0.md) in two valid runs of `main.yaml`. Whether the socket was short of room then was not measured.
 - **Seats.** [Two rooms' changes were not linearizable](runs/against-0.8.0.md) in a storm that collapsed. [An error of the lab's](bugs/the-lab-gave-a-signal-to-the-wrong-request.md) gives the same report, and is fixed. No record of that run is left to confirm it.
 - **Cells of different builds.** A request with a field that another cell's older build does not know gets that cell's 400, and not `unavailable`. No field is new since 0.8.0, so this shows only beside a cell of 0.7.0.
-- **Relays.** A cut-off relay quarantines all that was sent in a room where nobody was ever on air. A drain does not end beside an unreadable block.
+- **Relays.** A cut-off relay quarantines all that was sent in a room where nobody was ever on air.
 - **Control.** Admission takes too many small rooms that fill later.
 - **Recovery.** A drained node on a hung disk does not exit.
 - **Encoders.** RTMP at five pictures a second with B-frames had no picture in the feed. A listener gets no video from a sender that never sets the marker bit. Datagrams of over 1,500 bytes are dropped, and the problem blames keyframes.

@@ -8,6 +8,8 @@ No checker of the test's own was used. The causes below come from the lab's raw 
 
 ## The finds
 
+Each was traced later, and has a file of its own: [the first](../bugs/a-backlog-that-stands-is-quarantined.md), [the second](../bugs/a-stall-looked-like-a-silence-after-a-repair.md), [the third and sixth](../bugs/a-first-packet-in-a-mute-is-quarantined.md), [the fourth](../bugs/media-ahead-of-its-ice-check-was-lost.md) and [the fifth](../bugs/first-words-at-a-cut-off-relay.md).
+
 Each scenario below also has a second group, which is the same but for `name: stock` and `client: stock`.
 
 ### 1. Seconds of speech before a mute are only in the quarantine if a stall drains slowly

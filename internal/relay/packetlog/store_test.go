@@ -3,6 +3,7 @@ package packetlog
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -233,4 +235,35 @@ func TestAStoreThatStopsWritesWhatIsLeft(t *testing.T) {
 	stop()
 	running.Wait()
 	expectRead(t, replay(open(s.dir), "red"), Span{Until: never}, 1, 2)
+}
+
+// A link to itself stands in for a file whose every read fails. A relay's drain ends once its store is empty.
+func TestADrainEndsBesideAnUnreadableBlock(t *testing.T) {
+	bug := knownbug.Expect(t, "A relay's drain does not end while its disk cannot read some of its packet log")
+	s := open(t.TempDir())
+	add(s, "red", 1)
+	s.Work()
+	s = open(s.dir)
+	path := s.pathOf(s.segments[0])
+	if err := errors.Join(os.Rename(path, path+".aside"), os.Symlink(path, path)); err != nil {
+		t.Fatal(err)
+	}
+	s.End("red", savedTo(0))
+	handIn := func() {
+		for range 100 {
+			if u := s.Late(1); u != nil {
+				s.HandedIn(u)
+			}
+			s.Work()
+		}
+	}
+	if handIn(); !s.Empty() {
+		bug.Errorf("the store still owes the block")
+	}
+	if err := os.Rename(path+".aside", path); err != nil {
+		t.Fatal(err)
+	}
+	if handIn(); !s.Empty() || s.counts.HandedIn == 0 {
+		t.Errorf("once the disk is mended, %d bytes are handed in, and the store is empty: %v", s.counts.HandedIn, s.Empty())
+	}
 }
