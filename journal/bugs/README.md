@@ -6,7 +6,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 | role | open | limits | closed |
 |---|---|---|---|
-| [Relay](#relay) | 13 | 6 | 133 |
+| [Relay](#relay) | 17 | 6 | 135 |
 | [Mixer](#mixer) | 3 | 1 | 71 |
 | [Control](#control) | 10 | 1 | 149 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
@@ -20,7 +20,10 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 **Open**
 
+- [Speech before a mute stays in the quarantine if its link never catches up](a-backlog-that-stands-is-quarantined.md)
+- [A relay's drain does not end beside an unreadable block](a-drain-waits-for-an-unreadable-block.md)
 - [A muted speaker's first packet went to the quarantine, seconds into the mute](a-first-packet-in-a-mute-is-quarantined.md)
+- [A relay dropped video when its host stole CPU in bursts](a-host-that-stole-cost-video.md)
 - [Speech that was lost before a move was played after the return](a-lost-tail-was-played-after-the-return.md)
 - [A queue bunched keyframe requests](a-queue-bunches-keyframe-requests.md)
 - [A relay let a room go in the midst of a backlog](a-relay-let-go-amid-a-backlog.md)
@@ -29,6 +32,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [An overloaded relay lost speech, and nothing counted it](an-overloaded-relay-lost-speech.md)
 - [FFmpeg over WHIP freezes on a lossy link if it sends few packets](ffmpeg-is-sent-more-than-it-reads.md)
 - [Firefox put a picture from under a mute in the recording](firefox-recorded-a-picture-from-under-a-mute.md)
+- [The first words after a change that a cut-off relay missed are only in the quarantine](first-words-at-a-cut-off-relay.md)
 - [About one random show in 500 misdates media across a mute](random-shows-misdated-media.md)
 - [Trials of video cut a narrow listener's audio](trials-of-video-cut-a-listeners-audio.md)
 - [A packet lay late, and a picture was quarantined, on a host that stole its cores](two-misplacements-on-a-host-that-stole.md)
@@ -107,6 +111,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A space in an offer turned retransmission off](a-space-in-an-offer-turned-retransmission-off.md)
 - [A speaker's slow video encoder put their picture out of step](a-speakers-slow-video-was-mixed-late.md)
 - [A stall of a link let muted speech out](a-stall-let-muted-speech-out.md)
+- [The first packets of a return within a stall stayed in the quarantine](a-stall-looked-like-a-silence-after-a-repair.md)
 - [A stall made the relay reuse an SRTP nonce](a-stall-made-the-relay-reuse-a-nonce.md)
 - [A stalled link's backlog was policed away](a-stalled-links-backlog-was-policed-away.md)
 - [A return within a stall was taken for prompt, and its video stayed in the quarantine](a-stalled-return-was-taken-for-prompt.md)
@@ -153,6 +158,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [Late simulcast was not exported](late-simulcast-was-not-exported.md)
 - [Late speech was destroyed](late-speech-was-destroyed.md)
 - [Late video that only a store got lacked its keyframe](late-video-lacked-its-keyframe.md)
+- [Media that came from a new address ahead of its ICE check was lost](media-ahead-of-its-ice-check-was-lost.md)
 - [Rebalancing and drains took encoders off the air](move-takes-an-encoder-off-the-air.md)
 - [A muted speaker kept a relay's drain from ending](muted-speaker-blocks-a-drain.md)
 - [What was said under a mute reached the others at the unmute](muted-speech-passed-on-at-the-unmute.md)
