@@ -149,6 +149,9 @@ func (f *folder) busyFor() time.Duration {
 	return 0
 }
 
+// FolderIsNew reports whether the node's folder had no superblock when this process began.
+func (n *Node) FolderIsNew() bool { return n.folder != nil && n.folder.isNew }
+
 // DiskHangs reports whether a save of the superblock has been waiting for the disk for as long as the node may go without one.
 func (n *Node) DiskHangs() bool { return n.folder != nil && n.folder.busyFor() > ledgerLostAfter }
 

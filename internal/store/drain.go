@@ -32,7 +32,7 @@ func (s *store) dispensable(ctx context.Context) error {
 	if err := s.needsRecovery(); err != nil {
 		return err // No other store copies what the ledger does not know.
 	}
-	if s.generation > 1 && !s.compared.Load() {
+	if s.mustCompare() && !s.compared.Load() {
 		return errors.New("this disk has yet to be compared with what the last recovery found")
 	}
 	need := ledger.QuorumWithoutOne(s.mirror.Nodes(ledger.Store))

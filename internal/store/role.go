@@ -145,14 +145,14 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 	chores := []chore{newSettler(s.kv, s.diskState.reachOf).settle, auditor.audit, newScrubber(s).scrub, s.eraser.erase, s.tendDisk}
 	chores = append(chores, chore(auditor.forgetVoids).every(forgetEvery), s.declareDisk(n.CurrentRun))
 	s.eraser.publish(n.Metrics)
-	if n.Superblock().RecoveryGeneration > 1 {
-		chores = append(chores, s.watchForUnrecovered())
-		// This comes before the store is listed, so that it cannot be removed if it dies before that check is done.
-		for n.Disk.HoldsPacks && ledger.NoteUncompared(ctx, s.kv, s.name) != nil {
-			if !clock.Sleep(ctx, ledger.ProbeInterval) {
-				return duties{}, ctx.Err()
-			}
+	// This comes before the store is listed, so that it cannot be removed if it dies before its comparison is done.
+	for s.noteComparison(ctx, n.FolderIsNew()) != nil {
+		if !clock.Sleep(ctx, ledger.ProbeInterval) {
+			return duties{}, ctx.Err()
 		}
+	}
+	if s.mustCompare() {
+		chores = append(chores, s.watchForUnrecovered())
 	}
 	return duties{chores, s.peers, s.eraser.catalog, s.report, s.drain, auditor.finish}, nil
 }

@@ -54,6 +54,8 @@ type store struct {
 	// refusal returns why the node does not obey the ledger that it reaches, or nil.
 	refusal    func() error
 	generation uint64 // of the ledger that it does obey
+	// adopted says that the disk came to this ledger with packs and no superblock, so that the packs may be another cell's.
+	adopted bool
 
 	ctx       context.Context // outlives the requests whose copies are still being made
 	unsynced  *semaphore.Weighted

@@ -93,6 +93,23 @@ func (s *recoveryCheck) needsRecovery() error {
 	return nil
 }
 
+// mustCompare reports whether the disk may hold packs that its ledger has never known.
+func (s *store) mustCompare() bool { return s.generation > 1 || s.adopted }
+
+// noteComparison finds out at a store's start whether it must compare its disk with the ledger, and notes that there.
+// A folder is new only once, so after a restart the ledger's note says that the disk was adopted.
+func (s *store) noteComparison(ctx context.Context, folderIsNew bool) error {
+	noted, err := ledger.IsUnrecovered(ctx, s.kv, s.name)
+	if err != nil {
+		return err
+	}
+	holdsPacks := s.diskState.hasHeldPacks()
+	if s.adopted = noted || folderIsNew && holdsPacks; !s.mustCompare() || !holdsPacks {
+		return nil
+	}
+	return ledger.NoteUncompared(ctx, s.kv, s.name)
+}
+
 // watchForUnrecovered returns the chore. It never ends, since an operator may copy packs in while the store runs.
 func (s *recoveryCheck) watchForUnrecovered() chore {
 	return s.thenWithdraw(chore(s.checkRecovery).sparingly(recoveryCheckEvery))

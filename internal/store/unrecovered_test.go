@@ -55,6 +55,25 @@ func TestARunningStoreNoticesPacksThatAreCopiedInAfterARecovery(t *testing.T) {
 	})
 }
 
+func TestADiskThatComesWithPacksAndNoSuperblockIsComparedThoughNoRecoveryWasRun(t *testing.T) {
+	c, b := newCell(t, 3), pack.NewBuilder(feed.PackID{Writer: writer + 1})
+	b.Add(pack.Label{Room: "show", Kind: pack.Proposal, Part: 2}, []byte("a head"))
+	p, restored, empty := b.Finish(), c.stores[0], c.stores[1]
+	c.must(restored.disk.Put(p.ID, slices.Concat(p.Chunks...)))
+	restored.diskState.added(p.ID)
+	if c.must(empty.noteComparison(t.Context(), true)); empty.mustCompare() {
+		t.Error("an empty disk is compared")
+	}
+	for _, folderIsNew := range []bool{true, false} { // The second is a restart.
+		if c.must(restored.noteComparison(t.Context(), folderIsNew)); !restored.mustCompare() || restored.dispensable(t.Context()) == nil {
+			t.Errorf("the store can be drained before its comparison (new folder: %v)", folderIsNew)
+		}
+		if c.must(restored.checkRecovery(t.Context())); restored.needsRecovery() == nil {
+			t.Error("the store does not ask for a recovery")
+		}
+	}
+}
+
 func TestARelaysAttestationGivesARecordingTheHostThatItsBackupLacked(t *testing.T) {
 	s := newShow(t)
 	joined := s.change(room.Join, guest, 1)
