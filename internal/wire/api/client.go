@@ -315,7 +315,7 @@ func (c *Client) open(ctx context.Context, node int32, req request) (io.ReadClos
 		return nil, &Error{Code: BadRequest, Reason: err.Error()}
 	}
 	if req.sending != nil && len(body) > 0 {
-		r.Body = followedBody{r.Body, req.sending}
+		r.Body = req.sending.follow(r.Body, len(body))
 	}
 	if req.header != nil {
 		r.Header = req.header.Clone()

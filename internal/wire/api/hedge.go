@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"sync/atomic"
 	"time"
 
 	"kiteline.dev/kiteline/internal/sys/retry"
@@ -29,30 +27,8 @@ type race[T any] struct {
 	once bool
 	// oneRound says to give up after as many failures as there are nodes.
 	oneRound bool
-	// sending, if set, follows the tries' bodies. Silence then counts from the last byte that any of them sent.
+	// sending, if set, follows the tries' bodies, and holds a hedge back while one of them gets on well.
 	sending *progress
-}
-
-// A progress is when a request's body was last read on its way to a node.
-type progress struct{ at atomic.Pointer[time.Time] }
-
-// patienceLeft returns how much of some patience remains, counted from the last progress. It is 0 for a nil progress.
-func (p *progress) patienceLeft(patience time.Duration) time.Duration {
-	if p == nil || p.at.Load() == nil {
-		return 0
-	}
-	return patience - time.Since(*p.at.Load())
-}
-
-// A followedBody notes each of its reads.
-type followedBody struct {
-	io.ReadCloser
-	*progress
-}
-
-func (b followedBody) Read(p []byte) (int, error) {
-	b.at.Store(new(time.Now()))
-	return b.ReadCloser.Read(p)
 }
 
 type reply[T any] struct {

@@ -44,6 +44,7 @@ func (c *Client) SendMessage(ctx context.Context, id room.ID, data string) (room
 func (c *Client) UploadImage(ctx context.Context, id room.ID, data []byte) (Image, error) {
 	ctx, cancel := context.WithTimeout(ctx, UploadTimeout)
 	defer cancel()
+	deadline, _ := ctx.Deadline()
 	upload := request{method: http.MethodPost, path: roomPath(id) + "/images", body: file(data)}
-	return hedge(ctx, c, upload, race[Image]{hedgeAfter: uploadPatience, sending: new(progress)})
+	return hedge(ctx, c, upload, race[Image]{hedgeAfter: uploadPatience, sending: &progress{deadline: deadline}})
 }
