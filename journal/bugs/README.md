@@ -10,7 +10,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 | [Mixer](#mixer) | 3 | 1 | 71 |
 | [Control](#control) | 10 | 1 | 149 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
-| [Store](#store) | 1 | 2 | 81 |
+| [Store](#store) | 1 | 2 | 82 |
 | [Edge](#edge) | 2 | 1 | 44 |
 | [Clients](#clients) | 2 | 0 | 55 |
 | [Operation](#operation) | 0 | 0 | 25 |
@@ -513,6 +513,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 - [A backup had the erasure of a recording, and not its tombstone](a-backup-had-an-erasure-and-no-tombstone.md)
 - [A recovery from a backup had the relays erase the only copy of some speech](a-backup-made-relays-erase-speech.md)
+- [A backup without its superblock joined a new cell in silence](a-backup-without-its-superblock-joined-a-new-cell.md)
 - [A bucket that went back was not noticed](a-bucket-that-went-back-was-not-noticed.md)
 - [A deleted recording stayed on a store that was absent from a recovery](a-deleted-recording-stayed-on-an-absent-store.md)
 - [A deleted room's end was never told](a-deleted-rooms-end-was-never-told.md)
