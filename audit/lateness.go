@@ -23,7 +23,8 @@ func (v *result) blameTime(late []lateness) {
 const longestHole = 500 * time.Millisecond
 
 // requireNoHole wants the recording never to lack a speaker for longestHole between two moments. The format gets the longest hole's
-// length, the speaker, the hole's end and the room's note. A hole that their track fills is only lateness: the mix left out what came late.
+// length, the speaker, the hole's end and the room's note. A hole is only lateness if their track lacks less than longestHole of it in all:
+// the mix left out what came late.
 func (v *result) requireNoHole(room *roomRecord, speaker int, during span, lacks func(at moment) bool, format string) {
 	tracked := map[moment]bool{}
 	sound, _ := inTracks(room.Tracks, speaker)
@@ -37,7 +38,7 @@ func (v *result) requireNoHole(room *roomRecord, speaker int, during span, lacks
 		if hole, unsaved = hole+frameLength, unsaved+frameLength; !lacks(at) {
 			hole, unsaved = 0, 0
 		} else if tracked[at/frameLength] {
-			unsaved = 0
+			unsaved -= frameLength
 		}
 		if longestUnsaved = max(longestUnsaved, unsaved); hole > longest {
 			longest, until = hole, at

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 )
 
 //e2e:cores 4
@@ -49,26 +51,29 @@ type drillOutcome struct {
 }
 
 // lateByTheHost reports whether a drill has found nothing but saved speech that is late or out of place, each time by no more
-// than the host stole just then. That shows the known bug.
-func (o drillOutcome) lateByTheHost(t *testing.T) bool {
-	var findings []string
+// than the host stole just then. That shows the known bugs.
+func (o drillOutcome) lateByTheHost(t *testing.T) (found bool) {
+	const heldFor = 3 * time.Second  // Steal may hold speech up for so long after its capture.
+	const mostLate = 5 * time.Second // however long the steal lasts; the worst that was seen is 3 s
 	for _, r := range o.Results {
-		if findings = append(findings, r.Broken...); len(r.Broken) > r.OnlyLate {
+		if o.Failure != "" || len(r.Broken) > r.OnlyLate {
 			return false
 		}
 		for _, late := range r.Late {
-			// The steal may have begun to hold the speech up just after its capture.
-			if at := o.Began.Add(late.At); late.By > stolenBetween(at.Add(-late.By), at.Add(late.By+time.Second)) {
+			if at := o.Began.Add(late.At); late.By > min(stolenBetween(at, at.Add(heldFor)), mostLate) {
 				t.Logf("at %v the audit found %v more than it allows, which the host's steal does not explain", late.At, late.By)
 				return false
 			}
 		}
 	}
-	if o.Failure != "" || findings == nil {
-		return false
+	for name, r := range o.Results {
+		if found = found || len(r.Broken) > 0; len(r.Broken) > 0 && name == "in_step" {
+			knownbug.ExpectByChance(t, "Speech that is held up as its speaker changes relay can lie out of place in their track").Errorf("%q", r.Broken)
+		} else if len(r.Broken) > 0 {
+			lateByTheHost(t).Errorf("%q", r.Broken)
+		}
 	}
-	lateByTheHost(t).Errorf("%q", findings)
-	return true
+	return found
 }
 
 // runDrill runs a short drill of the audit. No check may fail, and the named ones must have had cases to look at.

@@ -52,14 +52,15 @@ func TestGStreamerIsInTheFeedWithinThreeSeconds(t *testing.T) {
 	for _, r := range runs {
 		last := r.first + 3 // A picture that was only being held would be gone from this one.
 		eventually(t, "the feed to go on", func() bool { n, _ := c.segments(r.room); return n > last })
-		// An encoder that is held up can miss one segment for each second that it loses, or part of one.
+		// An encoder that is held up can miss one segment for each second that it loses, or part of one. The others must be whole.
+		const mostMissed = 2 * time.Second
 		stolen, missed := stolenBetween(r.offered, r.offered.Add(7*time.Second)), time.Duration(0)
 		for n := r.first; n <= last; n++ {
 			s, report := c.look(r.room, n), t.Errorf
 			if s.seen == ann.name && strings.Contains(s.heard, ann.name) {
 				continue
 			}
-			if nobodyElse := s.seen == "" || s.seen == ann.name; nobodyElse && missed < stolen {
+			if nobodyElse := s.seen == "" || s.seen == ann.name; nobodyElse && missed < min(stolen, mostMissed) {
 				report, missed = lateByTheHost(t).Errorf, missed+time.Second
 			}
 			report("with %v, segment %d of %d to %d has %+v, and the host stole %v", r.flags, n, r.first, last, s, stolen)

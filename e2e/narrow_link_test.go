@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -144,29 +145,32 @@ type ride struct {
 type lateSpell struct {
 	From, WorstAt int64
 	MostBehind    float64
-	Seeks         int
 	Over          bool
 }
 
-// withoutSteal returns the ride less what the host's steal explains. That is each spell whose excess is no more than was
-// stolen by its worst moment, and each stall that came just after steal.
+// withoutSteal returns the ride less what the host's steal explains. That is each spell whose excess is at most 3 s, and no more than was
+// stolen shortly before its worst moment, and a stall for each 0.3 s that was stolen just before. No seek is explained.
 func (r ride) withoutSteal(t *testing.T) ride {
+	const spare, mostExcess, shortly = 300 * time.Millisecond, 3 * time.Second, 5 * time.Second
 	r.MostBehind = min(r.MostBehind, 4)
 	for _, s := range r.Spells {
-		stolen := stolenBetween(time.UnixMilli(s.From), time.UnixMilli(s.WorstAt))
-		if s.MostBehind > 4+stolen.Seconds() {
+		from := max(s.From, s.WorstAt-shortly.Milliseconds())
+		stolen := stolenBetween(time.UnixMilli(from), time.UnixMilli(s.WorstAt))
+		if s.MostBehind > 4+min(stolen, mostExcess).Seconds() {
 			r.MostBehind = max(r.MostBehind, s.MostBehind)
 			continue
 		}
-		lateByTheHost(t).Errorf("the page was %.1f s behind, and the host stole %v", s.MostBehind, stolen)
-		if r.Seeks -= s.Seeks; !s.Over {
+		if lateByTheHost(t).Errorf("the page was %.1f s behind, and the host stole %v", s.MostBehind, stolen); !s.Over {
 			r.Played += s.MostBehind - 4
 		}
 	}
-	for _, at := range r.StalledAt {
-		if stolen := stolenBetween(time.UnixMilli(at), time.UnixMilli(at)); stolen > 0 {
+	var lately []time.Time // the stalls that the same steal would have to explain
+	for _, ms := range r.StalledAt {
+		at := time.UnixMilli(ms)
+		lately = slices.DeleteFunc(lately, func(earlier time.Time) bool { return at.Sub(earlier) > shortly })
+		if stolen := stolenBetween(at, at); stolen > spare*time.Duration(len(lately)) {
 			lateByTheHost(t).Errorf("the page stalled, and the host had just stolen %v", stolen)
-			r.Stalls--
+			r.Stalls, lately = r.Stalls-1, append(lately, at)
 		}
 	}
 	return r
@@ -179,7 +183,7 @@ func (b *browser) noteRide() {
 			const [began, from] = [performance.now(), feed.currentTime];
 			let spell, inTimeAt = Math.round(performance.timeOrigin);
 			feed.addEventListener("waiting", () => (r.Stalls = r.StalledAt.push(Date.now())));
-			feed.addEventListener("seeking", () => (r.Seeks++, spell && spell.Seeks++));
+			feed.addEventListener("seeking", () => r.Seeks++);
 			setInterval(() => {
 				[r.Seconds, r.Played] = [(performance.now() - began) / 1000, feed.currentTime - from];
 				const delay = parseFloat(behind.textContent) || 99;
@@ -188,7 +192,7 @@ func (b *browser) noteRide() {
 					if (spell) spell.Over = true;
 					[spell, inTimeAt] = [undefined, Date.now()];
 				} else if (!spell || delay > spell.MostBehind) {
-					if (!spell) r.Spells.push((spell = {From: inTimeAt, Seeks: 0}));
+					if (!spell) r.Spells.push((spell = {From: inTimeAt}));
 					[spell.MostBehind, spell.WorstAt] = [delay, Date.now()];
 				}
 				if (feed.playbackRate < 0.8) r.Slowed += 0.1;
