@@ -67,9 +67,13 @@ func (o drillOutcome) lateByTheHost(t *testing.T) (found bool) {
 		}
 	}
 	for name, r := range o.Results {
-		if found = found || len(r.Broken) > 0; len(r.Broken) > 0 && name == "in_step" {
-			knownbug.ExpectByChance(t, "Speech that is held up as its speaker changes relay can lie out of place in their track").Errorf("%q", r.Broken)
-		} else if len(r.Broken) > 0 {
+		if len(r.Broken) == 0 {
+			continue
+		}
+		if found = true; name == "in_step" {
+			bug := knownbug.ExpectByChance(t, "Speech that is held up as its speaker changes relay can lie out of place in their track")
+			bug.Errorf("%q", r.Broken)
+		} else {
 			lateByTheHost(t).Errorf("%q", r.Broken)
 		}
 	}

@@ -6,14 +6,14 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 | role | open | limits | closed |
 |---|---|---|---|
-| [Relay](#relay) | 17 | 6 | 135 |
+| [Relay](#relay) | 18 | 6 | 135 |
 | [Mixer](#mixer) | 3 | 1 | 71 |
 | [Control](#control) | 10 | 1 | 149 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
 | [Store](#store) | 1 | 2 | 82 |
 | [Edge](#edge) | 2 | 1 | 44 |
-| [Clients](#clients) | 2 | 0 | 55 |
-| [Operation](#operation) | 0 | 0 | 25 |
+| [Clients](#clients) | 3 | 0 | 55 |
+| [Operation](#operation) | 1 | 0 | 25 |
 | [Tests](#tests) | 5 | 0 | 20 |
 
 ## Relay
@@ -23,6 +23,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [Speech before a mute stays in the quarantine if its link never catches up](a-backlog-that-stands-is-quarantined.md)
 - [A relay's drain does not end beside an unreadable block](a-drain-waits-for-an-unreadable-block.md)
 - [A muted speaker's first packet went to the quarantine, seconds into the mute](a-first-packet-in-a-mute-is-quarantined.md)
+- [Speech that is held up as its speaker changes relay lies out of place in their track](a-held-visit-lies-out-of-place.md)
 - [A relay dropped video when its host stole CPU in bursts](a-host-that-stole-cost-video.md)
 - [Speech that was lost before a move was played after the return](a-lost-tail-was-played-after-the-return.md)
 - [A queue bunched keyframe requests](a-queue-bunches-keyframe-requests.md)
@@ -656,6 +657,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 **Open**
 
+- [A Go speaker that restarts before it has claimed a role cannot join again](a-go-speaker-loses-its-secret.md)
 - [Over HTTP/2, a player on a narrow link froze and never fell back to sound](a-player-froze-on-a-narrow-link.md)
 - [On full cores, viewers never showed the current picture](viewers-on-full-cores-fell-behind.md)
 
@@ -718,6 +720,10 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A speaker whose token had expired was lost with their control node](token-expires-on-air.md)
 
 ## Operation
+
+**Open**
+
+- [A drained node's process stays for as long as its disk hangs](a-drained-process-stays-on-a-hung-disk.md)
 
 **Closed**
 
