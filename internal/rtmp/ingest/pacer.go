@@ -7,24 +7,20 @@ import (
 	"kiteline.dev/kiteline/internal/rtc/speaker"
 )
 
-const (
-	// A burst ends with a silence of at least minSilence. One of under minBurst of media is jitter, which a relay allows for.
-	minSilence, minBurst = 50 * time.Millisecond, 60 * time.Millisecond
-	// maxBurst is the longest that is paced, since what we hold when the seat or the room ends is lost. A longer one goes to the track.
-	maxBurst = 1100 * time.Millisecond
-)
-
 // A pacer plays out an encoder's bursts in real time. FFmpeg holds each kind of media until the other's next frame,
 // and a relay would take that for a link that keeps stalling, whose media is not mixed.
 //
 // It holds nothing until the stream opens with a burst or has two in a row, and then
 // nothing for much longer than those lasted. So a steady stream and the backlog of a single stall pass at once.
+//
+// One kind may also come in bursts by itself, as AAC at 8 kHz does between steady pictures. Each kind is then paced by its own bursts,
+// and the steadier one is delayed by the difference. Otherwise the speaker's timeline would take one track for late, and move it alone.
 type pacer struct {
-	waiting  [rtc.Kinds][]pacedSample
-	burst    burst
-	last     time.Duration // the span of the burst before, or 0 if that was none
-	underWay bool          // the stream has had a burst, or a steady run
-	limit    time.Duration // for how long a sample may be held
+	waiting [rtc.Kinds][]pacedSample
+	both    rhythm
+	own     [rtc.Kinds]rhythm
+	apartAt time.Time     // when a sample last came midway between two bursts of the other kind
+	limit   time.Duration // for how long a sample may be held
 }
 
 type pacedSample struct {
@@ -32,50 +28,28 @@ type pacedSample struct {
 	due time.Time
 }
 
-// A burst is the samples that have come since the last silence.
-type burst struct {
-	began, heard time.Time
-	origin       time.Duration // the timestamp of the first sample
-	started      [rtc.Kinds]bool
-	first        [rtc.Kinds]time.Duration // that of each kind's first
-	span         time.Duration            // the most media of one kind
-}
-
 // add takes a sample that has just come.
 func (p *pacer) add(now time.Time, s speaker.Sample) {
-	b := &p.burst
-	steadyAgain := p.limit > 0 && now.Sub(b.began) > p.limit
-	if steadyAgain || now.Sub(b.heard) >= max(minSilence, p.last/3) {
-		p.endBurst()
-		*b = burst{began: now, origin: s.DTS}
+	own, other := &p.own[s.Kind], &p.own[rtc.Kinds-1-s.Kind]
+	own.underWay = true // An ordinary encoder may open with a burst of one kind.
+	due, paced := p.both.take(now, s)
+	ownDue, ownPaced := own.take(now, s)
+	if silence := now.Sub(other.burst.heard); other.usual/3 < silence && silence < other.usual*3/4 {
+		p.apartAt = now
 	}
-	if !b.started[s.Kind] {
-		b.started[s.Kind], b.first[s.Kind] = true, s.DTS
+	p.limit = p.both.limit()
+	if now.Sub(p.apartAt) < 2*maxBurst {
+		delay := max(0, other.usual-own.usual)
+		if ownDue.Before(now) { // A steady kind's samples are all in one run, which began long ago.
+			ownDue = now
+		}
+		due, paced, p.limit = ownDue.Add(delay), ownPaced || delay > 0, own.limit()+delay
 	}
-	b.heard, b.span = now, max(b.span, s.DTS-b.first[s.Kind])
 	if s.RoundTrip > 0 {
 		s.RoundTrip += p.limit // We are one more queue between the encoder and its speaker, which no ping rules out.
 	}
-	origin := b.origin
-	if (b.first[s.Kind] - origin).Abs() > p.limit { // One track's timestamps have stood still, and so are far from the other's.
-		origin = b.first[s.Kind]
-	}
-	due := b.began.Add(min(s.DTS-origin, p.limit))
-	s.Paced = due.After(now) && s.DTS-origin <= p.limit
+	s.Paced = paced
 	p.waiting[s.Kind] = append(p.waiting[s.Kind], pacedSample{s, due})
-}
-
-func (p *pacer) endBurst() {
-	span := p.burst.span
-	if span < max(minBurst, 2*p.burst.heard.Sub(p.burst.began)) || span > maxBurst {
-		span = 0
-	}
-	usual := span
-	if p.underWay {
-		usual = min(span, p.last)
-	}
-	p.underWay = p.underWay || span > 0 || p.burst.heard.Sub(p.burst.began) > minBurst
-	p.last, p.limit = span, usual+usual/4
 }
 
 // next returns the sample that is to be sent first, and whether there is one.
@@ -89,7 +63,7 @@ func (p *pacer) next() (first pacedSample, found bool) {
 }
 
 // flush releases all at once. A relay takes media that comes after a mute only if it so proves to be a backlog.
-func (p *pacer) flush(send func(speaker.Sample)) { p.release(p.burst.began.Add(2*maxBurst), send) }
+func (p *pacer) flush(send func(speaker.Sample)) { p.release(p.both.burst.heard.Add(2*maxBurst), send) }
 
 // release removes the samples that are due, and hands each to send.
 func (p *pacer) release(now time.Time, send func(speaker.Sample)) {
