@@ -97,3 +97,9 @@ func (f Formats) SlotType(c Codec) (payloadType uint8, ok bool) {
 	payloadType = [Codecs]uint8{PCMU: pcmuType, Opus: f.SlotOpus, H264: f.SlotVideo[H264].Type, VP8: f.SlotVideo[VP8].Type}[c]
 	return payloadType, c == PCMU || payloadType != 0
 }
+
+// IsBeacon reports whether a packet is an FEC packet with no payload. By those, a speaker that has no media to send shows at
+// which relay it listens. No browser sends one, and a relay that does not know of them ignores them.
+func (f *Formats) IsBeacon(p Packet) bool {
+	return f.FEC != 0 && p.Type == f.FEC && len(p.Payload) == 0
+}

@@ -113,6 +113,7 @@ func (s *speaker) forward(now clock.Time) clock.Time {
 			e.keyDueBy = now.Add(maxKeyInterval)
 		}
 		at, stepped := e.take(now, sample)
+		s.active.uplink.shownAt = now
 		first := s.active.uplink.streams[sample.Kind].packets == 0
 		if stepped || first {
 			// The relay dates samples by our reports, so one goes ahead of them, and is soon repeated.
@@ -124,6 +125,11 @@ func (s *speaker) forward(now clock.Time) clock.Time {
 		} else {
 			s.active.sendMedia(rtc.Audio, rtc.Header{Type: s.client.formats.Media[rtc.Audio], Time: ticks}, sample.Payloads[0])
 		}
+	}
+	// Only RTP tells a relay that we listen there, and the application may write nothing for a long time.
+	if u := &s.active.uplink; s.Listener != nil && now.Sub(u.shownAt) >= silence/3 {
+		u.shownAt = now
+		s.active.sendBeacon()
 	}
 	s.listen(now)
 	return now

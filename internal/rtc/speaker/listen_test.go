@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
@@ -108,6 +109,27 @@ func TestAListenerGetsNothingTwiceAcrossAMove(t *testing.T) {
 		}
 		if string(got) != c.want {
 			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestAListenerThatWritesNothingSendsBeacons(t *testing.T) {
+	for writes, want := range map[bool]rtc.Seq{false: 10, true: 0} {
+		samples, l := make(chan Sample, 1), &loop{wakes: []clock.Time{never}, now: epoch, wall: epoch.UTC()}
+		s := newSpeaker(t.Context(), nil, l, Config{
+			Control: []string{"unused"}, Link: perfect{}, Observer: Unobserved{},
+			Encoder: &Encoder{Samples: samples}, Listener: func(Heard) bool { return true },
+		})
+		s.active = newConnection(s, room.Assignment{}, never)
+		s.active.cipher, _ = rtc.NewCiphers(rtc.Secret{})
+		for age := time.Duration(0); age < time.Second; age += splice {
+			if writes {
+				samples <- Sample{DTS: age, PTS: age, Payloads: [][]byte{{1}}}
+			}
+			s.forward(epoch.Add(age))
+		}
+		if got := s.active.uplink.fecSeq; got != want {
+			t.Errorf("writing %v, it sends %d beacons in a second", writes, got)
 		}
 	}
 }

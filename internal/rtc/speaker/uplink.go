@@ -34,6 +34,7 @@ type uplink struct {
 	streams [rtc.Kinds]stream
 	fec     rtc.FEC
 	fecSeq  rtc.Seq
+	shownAt clock.Time // when an encoder last sent media or a beacon
 
 	lastAudio     []byte
 	lastAudioTime uint32
@@ -107,6 +108,12 @@ func (c *connection) sendFEC(rtpTime uint32) {
 	u.fecSeq++
 	c.sendRTP(h, payload)
 	c.speaker.up.Repair += len(payload)
+}
+
+// sendBeacon sends what [rtc.Formats.IsBeacon] describes.
+func (c *connection) sendBeacon() {
+	c.sendRTP(rtc.Header{Type: rtc.SpeakerFormats.FEC, Seq: c.uplink.fecSeq, SSRC: rtc.FECSSRC, CSRC: rtc.VideoSSRC}, nil)
+	c.uplink.fecSeq++
 }
 
 func (c *connection) sendAudio(rtpTime uint32, audio []byte) {
