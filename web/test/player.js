@@ -198,6 +198,60 @@ test("a wrong clock does not have such a browser load the feed anew every few se
   assert.deepEqual([video.sources.length, expiredFor(video.src) < 0], [2, true]);
 });
 
+/**
+ * Has a browser play a growing feed by itself. Its picture moves while `moving` is set.
+ * @param {import("node:test").TestContext} t @param {boolean} [replay]
+ */
+function playGrowingFeed(t, replay) {
+  t.mock.timers.enable({ apis: ["setInterval", "setTimeout", "Date"], now: 0 });
+  t.mock.method(performance, "now", () => Date.now());
+  const video = Object.assign(new Video(), { readyState: 4, HAVE_FUTURE_DATA: 3, moving: true });
+  const feed = { moving: true, end: 20 };
+  setInterval(() => {
+    if (video.moving && !video.paused) video.currentTime += 0.1;
+    if (feed.moving) feed.end += 0.1;
+  }, 100);
+  const playlist = () => `#EXTM3U\n#EXT-X-PART-INF:PART-TARGET=0.5\n#EXT-X-MEDIA-SEQUENCE:${Math.floor(feed.end)}\n`;
+  t.mock.method(globalThis, "fetch", async () => new Response(playlist()));
+  Player.supported = false;
+  const player = new Player(video, ["http://edge"], "room", { replay });
+  player.play();
+  t.after(() => player.stop());
+  return { player, video, feed };
+}
+
+test("a picture that such a browser has let freeze is not called live, and is started again", async (t) => {
+  const { player, video } = playGrowingFeed(t);
+  await pass(t, 20);
+  assert.deepEqual([player.state, video.sources.length], ["live", 1]);
+  video.moving = false;
+  await pass(t, 6);
+  assert.deepEqual([player.state, video.sources.length], ["waiting", 2]);
+  video.moving = true;
+  await pass(t, 20);
+  assert.deepEqual([player.state, video.sources.length], ["live", 2]);
+});
+
+test("such a browser keeps its source while the feed stands still, and does not stay behind when that catches up", async (t) => {
+  const { player, video, feed } = playGrowingFeed(t);
+  await pass(t, 5);
+  video.moving = feed.moving = false;
+  await pass(t, 12);
+  assert.deepEqual([player.state, video.sources.length], ["waiting", 1]);
+  [video.moving, feed.moving, feed.end] = [true, true, feed.end + 12];
+  await pass(t, 3);
+  assert.deepEqual([player.state, video.sources.length], ["live", 2]);
+});
+
+test("a replay that such a browser has given up goes on from its place", async (t) => {
+  const { video } = playGrowingFeed(t, true);
+  await pass(t, 5);
+  const place = video.currentTime;
+  [video.moving, video.error] = [false, { message: "an error page is no segment" }];
+  await pass(t, 5);
+  assert.deepEqual([video.sources.length, video.currentTime], [2, place]);
+});
+
 test("the picture returns to a recording that is buffered to its end, at the viewer's speed", { timeout: 10_000 }, async (t) => {
   const sources = new EventTarget(), nothingBuffered = { length: 0 };
   class Source extends EventTarget {

@@ -6,6 +6,7 @@ import { Access } from "./player/access.js";
 import { Adapter, Download, LEAST_CUSHION_S } from "./player/adapt.js";
 import { ServiceClock } from "./player/clock.js";
 import { Edges, NoFeed, sleep } from "./player/edges.js";
+import { NativePlayback } from "./player/native.js";
 import { Pacer } from "./player/pace.js";
 import { parseGaps, parsePlaylist, parseRenditions } from "./player/playlist.js";
 import { SizeLimit } from "./player/size.js";
@@ -31,8 +32,8 @@ const LEAST_SEEK_S = 0.5;
 const GAP_MARGIN_S = 0.25;
 // An edge that cannot reach the stores marks no gaps, so a load that goes on failing asks for them this often.
 const GAP_CHECK_MS = 10_000;
-// The token of a browser that plays by itself is looked at this often.
-const TOKEN_CHECK_MS = 1000;
+// The token and the progress of a browser that plays by itself are looked at this often.
+const NATIVE_CHECK_MS = 1000;
 
 const now = () => performance.now() / 1000;
 /** @type {(target: EventTarget, event: string) => Promise<unknown>} */
@@ -72,8 +73,8 @@ export class Player {
   #began = 0;
   /** Whether the video's speed is of our choosing. */
   #paced = false;
-  /** Whether the browser plays the feed by itself. Its video then has a timeline of its own. */
-  #native = false;
+  /** Set if the browser plays the feed by itself. Its video then has a timeline of its own. @type {NativePlayback | undefined} */
+  #native;
   /** Where such a browser is to go on, once it has opened its new source. */
   #resumeAt = 0;
   #adapter = new Adapter([], 0);
@@ -135,6 +136,7 @@ export class Player {
 
   /**
    * It is "early" until the room goes live, and "waiting" while the feed stands still for longer than a failover may hold it.
+   * In a browser that plays by itself, it is "waiting" too while the picture stands still or is far behind.
    * @returns {"connecting" | "early" | "live" | "paused" | "rewound" | "waiting" | "ended"}
    */
   get state() {
@@ -143,7 +145,7 @@ export class Player {
     if (this.playlist.ended) return "ended";
     if (this.#video.paused && this.#started) return "paused";
     if (this.#rewound) return "rewound";
-    if (recent(this.grewAt)) return "live";
+    if (recent(this.grewAt) && (this.#native?.live ?? true)) return "live";
     return recent(this.#began) ? "connecting" : "waiting";
   }
 
@@ -221,22 +223,37 @@ export class Player {
 
   async #leaveToBrowser() {
     if (!this.#video.canPlayType("application/vnd.apple.mpegurl")) throw new Failure("unsupported", "this browser cannot play the feed");
-    this.#native = true;
     this.#attachPlaylist();
-    await (this.#access.renewable ? this.#passTokensOn() : once(this.#stop.signal, "abort"));
+    await Promise.all([this.#reviveBrowser(), this.#access.renewable && this.#passTokensOn()]);
+  }
+
+  /** Gives a browser that plays by itself a new source whenever it has lost the last, and an edge answers. */
+  async #reviveBrowser() {
+    const video = this.#video;
+    const isReplay = () => video.src.endsWith("replay.m3u8");
+    // A live source that is lost at the show's end has nothing more to play.
+    const isLost = () => !this.#paused && (isReplay() || !this.playlist.ended) && this.#native?.isLost(isReplay());
+    for (;;) {
+      await sleep(NATIVE_CHECK_MS);
+      this.#stop.signal.throwIfAborted();
+      if (!isLost()) continue;
+      await this.#getPlaylist("");
+      if (isLost()) this.#attachPlaylist(isReplay() ? this.#resumeAt || video.currentTime : 0);
+    }
   }
 
   /** Has the browser play by itself. @param {number} from Where to start, in a replay. */
   #attachPlaylist(from = 0) {
     this.#resumeAt = from;
     this.#attach(this.url(this.#rewound || this.playlist.ended ? "main-replay.m3u8" : "main.m3u8"));
+    this.#native = new NativePlayback(this.#video, now());
   }
 
   /** A browser that plays by itself takes the token from its source's URL, so each new token needs a new source. */
   async #passTokensOn() {
     const [video, access, { signal }] = [this.#video, this.#access, this.#stop];
     for (;;) {
-      await sleep(TOKEN_CHECK_MS);
+      await sleep(NATIVE_CHECK_MS);
       signal.throwIfAborted();
       if (this.playlist.ended) await this.#getPlaylist(""); // Only a request renews the token.
       if (video.src.includes(`${access.prefix}/`)) continue;
@@ -515,6 +532,7 @@ export class Player {
   #stayLive() {
     const video = this.#video;
     this.#crossGaps();
+    this.#native?.sample(this.playlist.end, now());
     if (!this.playlist || this.#native || !video.readyState) return;
     // A seek shows in the video before its event has come, and may even be over by then.
     if (!video.seeking && video.currentTime > this.#position) this.#position = video.currentTime;
