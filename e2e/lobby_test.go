@@ -110,6 +110,8 @@ func TestAHostCanDemoteAModeratorWhoHasNoSeat(t *testing.T) {
 	if left := c.seatsOf(r.ID).Moderators; len(left) > 0 {
 		t.Errorf("the moderators are %v", left)
 	}
+	eval[any](b, `inviteAs.value = "moderator"; invite.click()`)
+	b.until(`unseated.children.length === 1 && inviteAs.value === ""`)
 
 	must(c.operator.As(guest.Token).JoinAs(t.Context(), r.ID, "Bob")) // He never connects.
 	b.until(`(await import("/static/studio/session.js")).session.room.occupants[0]?.disconnected`)

@@ -103,7 +103,19 @@ func TestAViewerRewindsReturnsToLiveAndDownloads(t *testing.T) {
 	if eval[bool](b, `return Boolean(window.jumped) || feed.playbackRate !== 1`) {
 		t.Error("after a rewind the player makes for the live end by itself")
 	}
+	for _, size := range [][2]int64{{844, 390}, {667, 375}, {320, 568}} {
+		check(chromedp.Do(b.ctx, chromedp.EmulateViewport(size[0], size[1])))
+		if !eval[bool](b, `
+			const place = (hidden) => ((toLive.hidden = hidden), JSON.stringify(rewind.getBoundingClientRect()));
+			return place(true) === place(false)`) {
+			t.Errorf(`at %v, "Back 10 seconds" moves away from under a second tap`, size)
+		}
+	}
+	check(chromedp.Do(b.ctx, chromedp.EmulateReset()))
 	b.press("", "Back to live")
+	if eval[bool](b, `return document.activeElement.matches("button")`) {
+		t.Error(`a second Enter on "Back to live" would press another button`)
+	}
 	b.until(`badge.innerText === "LIVE" && parseFloat(behind.innerText) < 4`)
 
 	// Without MediaSource the browser plays the feed by itself, and cannot seek in it while it is live.
@@ -112,6 +124,8 @@ func TestAViewerRewindsReturnsToLiveAndDownloads(t *testing.T) {
 		page.AddScriptToEvaluateOnNewDocumentParams{Source: "delete window.MediaSource"}))
 	check(chromedp.Do(native.ctx, chromedp.Navigate(fmt.Sprintf("%s/watch/%s", c.Edges[0], id))))
 	native.until(`badge.innerText === "LIVE" && feed.src.endsWith("main.m3u8") && toStart.checkVisibility() && !rewind.checkVisibility()`)
+	eval[any](native, `feed.onloadstart = () => ((window.restarted = true), (feed.playbackRate = 1)); feed.playbackRate = 0`)
+	native.until(`window.restarted && badge.innerText === "LIVE"`)
 
 	c.end(id)
 	b.until("feed.ended")

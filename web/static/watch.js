@@ -101,7 +101,7 @@ ui.toStart.onclick = () => {
   history.replaceState(null, "", `?replay${location.hash}`);
   location.reload();
 };
-ui.toLive.onclick = () => (player.goLive(), ui.rewind.focus());
+ui.toLive.onclick = () => (player.goLive(), ui.transport.focus()); // A second press of Enter must not reach another button.
 if (link.has("token")) {
   import("./ask.js").then(() => (mayAsk = true), () => say("Asking for a seat did not load. Reload the page to ask.", true));
 }

@@ -49,3 +49,19 @@ for (const primary of [undefined, { node: "dead" }]) {
     assert.equal(gaveUp, "unavailable at 20000");
   });
 }
+
+test("a client whose relay answers its checks and serves it no more is not connected", async (t) => {
+  let [now, served] = [1, true];
+  t.mock.method(performance, "now", () => now);
+  for (const name of ["keep", "offerWithin", "send"]) t.mock.method(Connection.prototype, name, () => {});
+  t.mock.getter(Connection.prototype, "ready", () => true);
+  t.mock.method(Connection.prototype, "listen", /** @this {Connection} */ function () {
+    [this.heardAt, this.fedAt] = [now, served ? now : this.fedAt];
+  });
+  const failover = new Failover({ rank: () => 0, stranded() {}, moved() {} });
+  failover.place({ version: 1, primary: { node: "a" } });
+  for (served of [true, false]) {
+    for (const end = now + 2500; now < end; now += 50) await failover.check();
+    assert.equal(failover.connected, served);
+  }
+});

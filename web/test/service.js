@@ -37,6 +37,23 @@ test("a change goes to the next node under the same key, and later rooms start t
   assert.equal(service.room("b").nodes.present, 1);
 });
 
+test("a change outlives a node that hangs behind a lone URL", async (t) => {
+  const keys = [];
+  t.mock.method(globalThis, "fetch", (_, { headers }) => (
+    keys.push(headers["Idempotency-Key"]) < 3 ? new Promise(() => {}) : Promise.resolve(Response.json({ version: 7 }))));
+  const answer = new Service("http://proxy", operator).request("POST", "/v1/rooms/r/changes", {});
+  assert.deepEqual([await answer, new Set(keys).size], [{ version: 7 }, 1]);
+});
+
+test("a service's rooms follow signaling over its transport", async () => {
+  const transport = async () => {
+    const pieces = [JSON.stringify({ code: "forbidden", reason: "from the transport" })];
+    return { status: 403, headers: new Headers(), read: async () => pieces.shift() };
+  };
+  const room = new Service("http://127.0.0.1:1", operator, { transport }).room("r");
+  await assert.rejects(room.follow(() => {}, AbortSignal.timeout(5000)), { message: "from the transport" });
+});
+
 test("a dead node's clients spread over the others", () => {
   const next = Array.from({ length: 100 }, () => new Service(["http://a", "http://b", "http://c"], operator).nodes.after(0));
   assert.deepEqual(new Set(next), new Set([1, 2]));

@@ -21,6 +21,8 @@ import { builtInTransport, readAll } from "./transport.js";
 const PATIENCE_MS = 3000;
 // After this long the next node is asked too, so that a join that meets a dead node still shows within 2 s.
 const HEDGE_MS = 600;
+// A lone URL may be a proxy's, which hands each request to any node, a hung one too. So it is itself asked again, this many times.
+const LONE_HEDGES = 3;
 // A request of over BULKY_BYTES, as an offer is, may be slow only because of our uplink, and a copy would make it slower. It is
 // hedged only if its node has been silent for longer than a ping takes, and once in BULKY_HEDGE_MS.
 const BULKY_BYTES = 4000;
@@ -48,9 +50,10 @@ export class Client extends EventTarget {
   token;
   /** @protected */
   nodes;
+  /** @protected */
+  transport;
 
   #ofRoom;
-  #transport;
   #heardAt = -Infinity;
   #bulkyHedgeAt = -Infinity;
   /** The moves since a preferred node last spoke. So many requests to move are ignored on each stream. */
@@ -65,7 +68,7 @@ export class Client extends EventTarget {
     super();
     const { discover, transport } = typeof options === "function" ? { discover: options, transport: undefined } : (options ?? {});
     if (transport !== undefined && typeof transport !== "function") throw new TypeError("transport must be a function (url, request)");
-    this.#transport = transport ?? builtInTransport();
+    this.transport = transport ?? builtInTransport();
     const { room } = readToken(token);
     this.token = token;
     this.#ofRoom = Boolean(room);
@@ -144,7 +147,7 @@ export class Client extends EventTarget {
    */
   #hedge(path, headers, options, outcome) {
     const first = this.nodes.present;
-    let waiting = 0, timer = 0;
+    let waiting = 0, timer = 0, hedges = this.nodes.urls.length > 1 ? 1 : LONE_HEDGES;
     return new Promise((resolve, reject) => {
       const ask = async (/** @type {number} */ node) => {
         waiting++;
@@ -158,8 +161,11 @@ export class Client extends EventTarget {
         waiting--;
       };
       ask(first);
-      const hedge = () => this.#mayHedge(String(options.body)) && ask(this.nodes.after(first));
-      if (this.nodes.urls.length > 1) timer = setTimeout(hedge, HEDGE_MS);
+      const hedge = () => {
+        if (this.#mayHedge(String(options.body))) ask(this.nodes.after(first));
+        if (--hedges > 0) timer = setTimeout(hedge, HEDGE_MS);
+      };
+      timer = setTimeout(hedge, HEDGE_MS);
     }).finally(() => clearTimeout(timer));
   }
 
@@ -276,7 +282,7 @@ export class Client extends EventTarget {
 
   /** @param {number} node @param {string} path @param {Record<string, string>} headers @param {AbortSignal} signal */
   async #stream(node, path, headers, signal) {
-    const transport = this.#transport;
+    const { transport } = this;
     if (!transport) throw new Refusal("unsupported", "signaling needs a fetch that streams, XMLHttpRequest, or the option transport");
     const response = await transport(this.nodes.urls[node] + path, { headers: this.#authorized(headers), signal });
     if (typeof response?.read !== "function" || typeof response.headers?.get !== "function") {

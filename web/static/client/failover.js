@@ -70,9 +70,13 @@ export class Failover {
     this.#platform = platform;
   }
 
-  /** Whether the relay that we send to has lately answered. A hidden page looks only once a second. */
+  /**
+   * Whether the relay that we send to has lately answered. A hidden page looks only once a second.
+   * A relay goes on answering the checks of a client that has been replaced, so those count only just after a move.
+   */
   get connected() {
-    return this.active !== undefined && performance.now() - this.active.heardAt < 2 * DEAF_MS;
+    const { active } = this;
+    return active !== undefined && performance.now() - Math.min(active.heardAt, Math.max(active.fedAt, this.#movedAt)) < 2 * DEAF_MS;
   }
 
   /** Whether that relay has lately sent media or feedback, which it does only for the client that has the seat. */

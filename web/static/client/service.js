@@ -49,7 +49,8 @@ export class Service extends Client {
   /** Returns the API of one room, in which the operator may do all that the host may. @param {string} id */
   room(id) {
     // The two share their nodes, so a dead one is passed over only once.
-    return /** @type {Control} */ (Object.assign(new Control(this.nodes.urls, this.token), { room: id, nodes: this.nodes }));
+    const control = new Control(this.nodes.urls, this.token, { transport: this.transport });
+    return /** @type {Control} */ (Object.assign(control, { room: id, nodes: this.nodes }));
   }
 
   /** Lists the live rooms. @returns {Promise<Gaps & {rooms: RoomSummary[]}>} */

@@ -66,9 +66,10 @@ async function share(purpose, url, speaker) {
 }
 
 ui.invite.onclick = singly(async () => {
-  const as = ui.inviteAs.value;
+  const [{ value: as, text }] = ui.inviteAs.selectedOptions;
   const { token, speaker } = await session.control.invite(as ? { [as]: true } : {});
-  await share(`This link seats one guest (${nameOf({ speaker })}), ${ui.inviteAs.selectedOptions[0].text}`, studioLink(token), speaker);
+  if (ui.inviteAs.value === "moderator") ui.inviteAs.value = ""; // The next guest must not get that power by an oversight.
+  await share(`This link seats one guest (${nameOf({ speaker })}), ${text}`, studioLink(token), speaker);
 });
 ui.share.onclick = singly(async () => {
   const [{ watch, expires }, token] = await Promise.all([viewersLinks(), session.control.audienceToken()]);

@@ -1,0 +1,17 @@
+# JavaScript calls failed while a control node hung behind a proxy
+
+**Found by** an independent test of the clients.
+
+**How it showed.** Behind deploy/nginx.conf, with one control node of three stopped, 19 of 150 changes threw `unavailable`, for as long as the node hung.
+
+**Cause.** A client with one URL made two tries, and no hedge. It hangs up after 3 s, before nginx's timeout, so nginx never counted a failure and went on using the node.
+
+**Fix.** A lone URL is itself asked again after each 600 ms of silence, up to three times in a try, under the same key.
+
+**Not chosen.** A timeout under 3 s in nginx would ban a node that takes its allowed 4 s. `least_conn` would favour the hung node, whose streams have left. More tries in a row would each cost 3 s.
+
+**Cost.** A lone node that is slow gets up to three copies of a request.
+
+**Test.** "a change outlives a node that hangs behind a lone URL" in web/test/service.js.
+
+**Role.** Clients.
