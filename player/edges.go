@@ -27,9 +27,6 @@ const (
 	renewalPatience = 10 * time.Second
 )
 
-// errProxysNotFound is a 404 that no edge has worded. An ingress answers so while it has no edge, and a CDN may replace an edge's text.
-var errProxysNotFound = errors.New("answers 404, and not as an edge does")
-
 // edges fetches a feed's files. It stays with the edge that last answered.
 type edges struct {
 	client  *http.Client
@@ -61,11 +58,11 @@ func (e *edges) use(feeds []string) error {
 
 // get asks one edge after another, until one has the file or refuses it for good.
 func (e *edges) get(ctx context.Context, file string) ([]byte, error) {
-	return e.getUnless(ctx, file, func(context.Context) bool { return false })
+	return e.getUnless(ctx, file, func(context.Context) error { return nil })
 }
 
-// getUnless is get, but it believes a proxy's 404 if absent confirms that there is no such file.
-func (e *edges) getUnless(ctx context.Context, file string, absent func(context.Context) bool) ([]byte, error) {
+// getUnless is get, but whenever every edge has failed, it gives up with the error of hopeless, if there is one.
+func (e *edges) getUnless(ctx context.Context, file string, hopeless func(context.Context) error) ([]byte, error) {
 	for failures, renewed := 0, false; ; {
 		rounds := failures / len(e.folders)
 		body, err := e.ask(ctx, file, patience<<min(rounds, maxDoublings))
@@ -86,13 +83,14 @@ func (e *edges) getUnless(ctx context.Context, file string, absent func(context.
 				return nil, refused
 			}
 			err = refused
-		case errors.Is(err, errProxysNotFound) && absent(ctx):
-			return nil, api.Refusal(api.NotFound, "%v", api.ErrNoFile)
 		case code != api.Unavailable:
 			return body, err
 		}
 		failures, renewed, e.current = failures+1, false, (e.current+1)%len(e.folders)
 		if failures%len(e.folders) == 0 {
+			if err := hopeless(ctx); err != nil {
+				return nil, err
+			}
 			clock.Sleep(ctx, retry.Backoff(rounds))
 		}
 		if ctx.Err() != nil {
@@ -136,10 +134,9 @@ func (e *edges) ask(ctx context.Context, file string, limit time.Duration) ([]by
 	case http.StatusUnauthorized:
 		return nil, api.Refusal(api.Unauthorized, "%s refuses the viewer: %.300s", req.URL.Host, bytes.TrimSpace(body))
 	case http.StatusNotFound:
-		if !api.IsEdgesDenial(body) {
-			return nil, fmt.Errorf("%s %w: %.300s", req.URL.Host, errProxysNotFound, bytes.TrimSpace(body))
+		if api.IsEdgesDenial(body) { // An ingress answers 404 too, while it has no edge.
+			return nil, api.Refusal(api.NotFound, "%.300s", bytes.TrimSpace(body))
 		}
-		return nil, api.Refusal(api.NotFound, "%.300s", bytes.TrimSpace(body))
 	}
 	return nil, fmt.Errorf("%s answers %s: %.300s", req.URL.Host, res.Status, bytes.TrimSpace(body))
 }

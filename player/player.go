@@ -95,30 +95,17 @@ func (p *Player) liveEnd(ctx context.Context) (segment uint64, live bool, _ erro
 	return segment, true, nil
 }
 
-// pastEnd reports whether the playlist shows that the feed has ended without the next part.
-func (p *Player) pastEnd(ctx context.Context) bool {
-	playlist, err := p.edges.get(ctx, p.folder+"index.m3u8")
-	if err != nil || !bytes.Contains(playlist, []byte("#EXT-X-ENDLIST")) {
-		return false
-	}
-	last := bytes.LastIndex(playlist, []byte("#EXT-X-PART:"))
-	if last < 0 {
-		return true
-	}
-	var segment uint64
-	var index feed.Part
-	_, name, _ := bytes.Cut(playlist[last:], []byte(`URI="`))
-	_, err = fmt.Sscanf(string(name), "%d.%d.", &segment, &index)
-	return err == nil && p.next > feed.FirstPart(segment)+index
-}
-
 // Init returns the initialization section, which describes the tracks.
 func (p *Player) Init() []byte { return p.init }
 
 // Next waits for the next part. After the last, the error is [io.EOF]. After any other error it may be called again.
+// If a forced recovery has left a gap in a recording, the part after it is the first of a later segment.
 func (p *Player) Next(ctx context.Context) (Part, error) {
-	name := fmt.Sprintf("%s%d.%d.m4s", p.folder, p.next.Segment(), p.next.Index())
-	data, err := p.edges.getUnless(ctx, name, p.pastEnd) // An edge holds the request for the part that is being made.
+	data, err := p.fetchNext(ctx)
+	for errors.Is(err, errLost) {
+		p.next = feed.FirstPart(p.next.Segment() + 1)
+		data, err = p.fetchNext(ctx)
+	}
 	if api.CodeOf(err) == api.NotFound {
 		if _, live, failure := p.liveEnd(ctx); failure != nil || !live {
 			return Part{}, cmp.Or(failure, io.EOF)
@@ -130,6 +117,11 @@ func (p *Player) Next(ctx context.Context) (Part, error) {
 	part := Part{Segment: p.next.Segment(), Index: p.next.Index(), Data: data, Events: media.ReadEvents(data)}
 	p.next++
 	return part, nil
+}
+
+// fetchNext waits at an edge, if the next part is being made.
+func (p *Player) fetchNext(ctx context.Context) ([]byte, error) {
+	return p.edges.getUnless(ctx, fmt.Sprintf("%s%d.%d.m4s", p.folder, p.next.Segment(), p.next.Index()), p.whyAbsent)
 }
 
 // Copy writes the initialization section, and then each part as it comes. It returns nil when the feed has ended.

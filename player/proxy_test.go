@@ -31,7 +31,9 @@ func (p proxy) RoundTrip(r *http.Request) (*http.Response, error) {
 	return res, err
 }
 
-func (p proxy) expectWholeRecording(t *testing.T) {
+const wholeRecording = "init.mp4 0.0.m4s 0.1.m4s 1.0.m4s "
+
+func (p proxy) expect(t *testing.T, want string) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
@@ -40,7 +42,7 @@ func (p proxy) expectWholeRecording(t *testing.T) {
 		if err == nil {
 			err = player.Copy(ctx, &got)
 		}
-		if want := "init.mp4 0.0.m4s 0.1.m4s 1.0.m4s "; err != nil || got.String() != want {
+		if err != nil || got.String() != want {
 			t.Errorf("got %q, %v; want %q", &got, err, want)
 		}
 	})
@@ -60,7 +62,7 @@ func TestAProxysOwnAnswerNeitherEndsAShowNorIsPlayed(t *testing.T) {
 				if file == failing && requests < 5 {
 					requests, *res = requests+1, errorPage(status)
 				}
-			}).expectWholeRecording(t)
+			}).expect(t, wholeRecording)
 		}
 	}
 }
@@ -70,12 +72,25 @@ func TestAFeedEndsBehindAProxyThatHasItsOwnErrorPages(t *testing.T) {
 		if res.StatusCode != http.StatusOK {
 			*res = errorPage(res.StatusCode)
 		}
-	}).expectWholeRecording(t)
+	}).expect(t, wholeRecording)
 }
 
 func TestAnEdgesOwnDenialIsBelieved(t *testing.T) {
 	serve := func(*http.Request) (int, string) { return http.StatusNotFound, "there is no such room\n" } // as 0.8.0 has it
 	if _, err := Open(t.Context(), Config{Feeds: feeds("0"), HTTP: &http.Client{Transport: edge(serve)}}); api.CodeOf(err) != api.NotFound {
 		t.Errorf("the error is %v", err)
+	}
+}
+
+func TestARecordingGoesOnPastALostPartAndNoOther(t *testing.T) {
+	for mark, want := range map[string]string{"#EXT-X-GAP\n": "init.mp4 0.0.m4s 1.0.m4s ", "": wholeRecording} {
+		failures := 0
+		proxy(func(file string, res *http.Response) {
+			if file == "replay.m3u8" {
+				res.StatusCode, res.Body = http.StatusOK, io.NopCloser(strings.NewReader(mark+"#EXTINF:1,\n0.m4s\n#EXTINF:0.5,\n1.0.m4s\n"))
+			} else if file == "0.1.m4s" && failures < 20 {
+				res.StatusCode, failures = http.StatusServiceUnavailable, failures+1
+			}
+		}).expect(t, want)
 	}
 }
