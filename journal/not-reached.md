@@ -28,9 +28,8 @@ Firefox's stale picture, and the second device that is dated by the first.
 - **Relays.** A cut-off relay quarantines all that was sent in a room where nobody was ever on air.
 - **Control.** Admission takes too many small rooms that fill later.
 - **Recovery.** A drained node on a hung disk does not exit.
-- **Encoders.** RTMP at five pictures a second with B-frames had no picture in the feed. A listener gets no video from a sender that never sets the marker bit. Datagrams of over 1,500 bytes are dropped, and the problem blames keyframes.
-- **Pages.** Without MediaSource, the watch page shows LIVE over a frozen picture. A second tap on "Back 10 seconds" can land on "Back to live". A replaced device says ON AIR for some seconds, and the studio's choice "as a moderator" stays set.
-- **Clients.** With all API nodes silent, a join took 5 to 9 s. `Service.room()` drops `transport`. A Go speaker that restarts before its claim loses its secret.
+- **Encoders.** RTMP at five pictures a second with B-frames had no picture in the feed. One more run, on busy cores, had about a third of them and the problem `late`, and no such problem without B-frames. It was not traced.
+- **Clients.** With all API nodes silent, a join took 5 to 9 s. A Go speaker that restarts before its claim loses its secret.
 
 ## Not measured
 

@@ -32,6 +32,9 @@ func (c *conn) readVideo(now clock.Time, p *rtc.Packet, packet *trunk.Packet) (l
 		packet.Marker, packet.Payload = read.Marker, read.Payload
 		lead, p.Time = int64(int32(p.Time-read.Time)), read.Time
 	}
+	if len(p.Payload) > 0 && c.unmarked.take(p.Header) {
+		c.report(now, problem.Video, problem.Unsupported, "the other speakers get no picture; set the marker bit on each frame's last packet")
+	}
 	if p.Marker {
 		if colour, ok := p.Colour(c.formats.ColourSpace); ok {
 			c.colour = colour.Tag()
@@ -41,6 +44,32 @@ func (c *conn) readVideo(now clock.Time, p *rtc.Packet, packet *trunk.Packet) (l
 		c.videoReceiver(packet.Layer).NoOpening(now, p.Seq)
 	}
 	return lead
+}
+
+// unmarkedFrames counts the frames of video that have begun since a packet last had the marker bit. A mixer can end a frame
+// at the next one's first packet, but we and the listeners go by the marker.
+type unmarkedFrames struct {
+	time  uint32
+	count uint8
+}
+
+// take notes a packet, and reports whether more frames have gone without a marker than loss would explain.
+func (u *unmarkedFrames) take(h rtc.Header) bool {
+	const explained = 20
+	if h.Marker {
+		u.count = 0
+	} else if h.Time != u.time && u.count <= explained {
+		u.count++
+	}
+	u.time = h.Time
+	return u.count > explained
+}
+
+// reportOversized reports an RTP packet that is dropped for its size. It has not been authenticated, so nothing else follows from it.
+func (c *conn) reportOversized(now clock.Time, datagram []byte) {
+	if kind, ok := c.formats.KindOf(datagram[1] & 0x7f); ok {
+		c.report(now, problem.Of(kind), problem.Unsupported, "a packet has over 1,500 bytes; set the sender's packet size or MTU to 1,200")
+	}
 }
 
 // StoredPayload is for the FEC of video that has one layer: see [rtc.Archive].

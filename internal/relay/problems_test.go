@@ -2,10 +2,12 @@ package relay
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/wire/problem"
 )
 
 func TestWhatARelayDropsIsReportedUntilItEnds(t *testing.T) {
@@ -40,5 +42,28 @@ func TestWhatARelayDropsIsReportedUntilItEnds(t *testing.T) {
 		c.relays[primary].punctual = -1
 		c.run(4 * time.Second)
 		expect("")
+	}
+}
+
+func TestVideoThatCannotBeCarriedIsReportedWithItsCause(t *testing.T) {
+	for want, wrap := range map[string]func(*end, rtc.Header, []byte) (rtc.Header, []byte){
+		"marker bit": func(_ *end, h rtc.Header, payload []byte) (rtc.Header, []byte) {
+			h.Marker = false
+			return h, payload
+		},
+		"1,500 bytes": func(_ *end, h rtc.Header, payload []byte) (rtc.Header, []byte) {
+			if h.SSRC == rtc.VideoSSRC {
+				payload = append(payload, make([]byte, rtc.MaxDatagram)...)
+			}
+			return h, payload
+		},
+	} {
+		c, guests := start(t, clean, clean)
+		guests[1].wrap = wrap
+		c.run(3 * time.Second)
+		got := c.relays[primary].core.reportPresence().Problems
+		if len(got) != 1 || got[0].Speaker != guests[1].id || got[0].Media != problem.Video || !strings.Contains(fmt.Sprint(got), want) {
+			t.Errorf("the relay reports %v, and nothing of the %s", got, want)
+		}
 	}
 }
