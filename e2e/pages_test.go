@@ -131,7 +131,15 @@ func TestAViewerRewindsReturnsToLiveAndDownloads(t *testing.T) {
 	b.until("feed.ended")
 	eval[any](b, "feed.play()")
 	b.until("feed.currentTime > 0.5 && feed.currentTime < 10 && !feed.paused")
-	got := b.saves("*.mp4", func() { eval[any](b, "recording.click()") })
+	if eval[bool](b, `recording.dispatchEvent(new MouseEvent("click", {detail: 2, cancelable: true}));
+		return Boolean(document.querySelector("#status").textContent)`) {
+		t.Error("the second click of a double click downloads again")
+	}
+	got := b.saves("*.mp4", func() {
+		if !eval[bool](b, `recording.click(); return document.querySelector("#status").textContent.startsWith("Looking")`) {
+			t.Error("the page does not say that it is looking for the recording")
+		}
+	})
 	if want := download(t, c.file(id, "recording.mp4")); !bytes.Equal(got, want) {
 		t.Errorf("the page downloads %d bytes, and the recording has %d", len(got), len(want))
 	}

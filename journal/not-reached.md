@@ -18,7 +18,7 @@
 
 ## Shown by a test, and not yet tried
 
-These are the bugs of [encoders, players and proxies](../docs/known-issues.md#encoders-players-and-proxies),
+These are the bugs that are left under [encoders, players and proxies](../docs/known-issues.md#encoders-players-and-proxies),
 Firefox's stale picture, and the second device that is dated by the first.
 
 ## Reported, with no test yet
@@ -29,7 +29,7 @@ Firefox's stale picture, and the second device that is dated by the first.
 - **Control.** Admission takes too many small rooms that fill later.
 - **Recovery.** A drained node on a hung disk does not exit.
 - **Encoders.** RTMP at five pictures a second with B-frames had no picture in the feed. One more run, on busy cores, had about a third of them and the problem `late`, and no such problem without B-frames. It was not traced.
-- **Clients.** With all API nodes silent, a join took 5 to 9 s. A Go speaker that restarts before its claim loses its secret.
+- **Clients.** A Go speaker that restarts before its claim loses its secret, since the package has no way to keep one.
 
 ## Not measured
 

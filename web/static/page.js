@@ -179,7 +179,8 @@ for (const type of ["click", "keydown"]) {
     if (type === "keydown" && !event.repeat) pressedOn = event.target;
     const held = event.repeat && ["Enter", " "].includes(event.key);
     const repeated = event.detail > 1 || (held && event.key === "Enter");
-    if (!(held && event.target !== pressedOn) && !(repeated && event.target.closest?.("button:not([data-repeats])"))) return;
+    const actsOnce = event.target.closest?.("button:not([data-repeats]), a.button");
+    if (!(held && event.target !== pressedOn) && !(repeated && actsOnce)) return;
     event.preventDefault();
     event.stopPropagation();
   }, { capture: true });

@@ -2,7 +2,7 @@
 
 import { Failure } from "./client/errors.js";
 import { isDenial, isPage } from "./client/player/edges.js";
-import { make, singly, trying } from "./page.js";
+import { make, say, singly, trying } from "./page.js";
 
 // An edge that has not answered after the first of these is not given up, but the next is asked too. A long recording is slow to begin.
 const [HEDGE_MS, PATIENCE_MS] = [1000, 30000];
@@ -54,7 +54,9 @@ async function locate(urls) {
  */
 export function downloadsRecording(anchor, urls) {
   anchor.onclick = singly(async () => {
+    say("Looking for the recording…");
     const src = await locate(await urls());
+    say("");
     // If the edge fails after all, its error stays in this frame. A frame loads only then, and not for a download.
     document.body.append(make("iframe", { src, hidden: true, onload: trying(async () => locate(await urls())) }));
   });

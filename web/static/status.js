@@ -109,7 +109,7 @@ function drawNodes({ cells, nodes, unreachable, capacity }) {
     if (unreachable.some(here)) return [heading, make("p", { className: "bad" }, unreachable.find(here).reason)];
     return [
       heading, cards(nodes.filter(here).map((node) => nodeCard(node, where))),
-      title(`Capacity${where}`, "New rooms are refused when any reaches 100%. The reserve is kept free for a failure."),
+      title(`Capacity${where}`, "A new room is refused if it would take any past 100%. The reserve is kept free for a failure."),
       cards(capacity.resources.filter(here).map(resourceCard)),
     ];
   }));

@@ -60,7 +60,7 @@ function draw() {
   setText(ui.behind, behind());
   setText(ui.curtain, curtain());
   setText(ui.over, endNotice());
-  ui.curtain.classList.toggle("drawn", ui.feed.ended);
+  ui.curtain.classList.toggle("drawn", ui.feed.ended || player.unreachable);
   ui.unmute.hidden = !ui.feed.muted || ui.feed.paused;
   ui.transport.hidden = !playlist;
   ui.feed.toggleAttribute("controls", Boolean(playlist));

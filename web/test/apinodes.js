@@ -51,6 +51,17 @@ test("a stream goes to a member while every API node is silent, and comes back w
   assert.ok(control.includes((await cell.stream(3)).origin));
 });
 
+test("a request reaches a member within its first try while every API node is silent", async (t) => {
+  const asked = [];
+  t.mock.method(globalThis, "fetch", async (url, { signal }) => {
+    asked.push(new URL(url).origin);
+    if (fallback.includes(asked.at(-1))) return Response.json({ version: 7 });
+    return new Promise((_, reject) => (signal.onabort = () => reject(signal.reason)));
+  });
+  assert.deepEqual(await new Control({ control, fallback }, token).request("POST", "/v1/rooms/r/changes", {}, 1), { version: 7 });
+  assert.equal(new Set(asked).size, 4);
+});
+
 test("a client that was given a proxy stays with it", async (t) => {
   const [cell, stop] = [stageCell(t), new AbortController()];
   t.after(() => stop.abort());

@@ -21,8 +21,6 @@ import { builtInTransport, readAll } from "./transport.js";
 const PATIENCE_MS = 3000;
 // After this long the next node is asked too, so that a join that meets a dead node still shows within 2 s.
 const HEDGE_MS = 600;
-// A lone URL may be a proxy's, which hands each request to any node, a hung one too. So it is itself asked again, this many times.
-const LONE_HEDGES = 3;
 // A request of over BULKY_BYTES, as an offer is, may be slow only because of our uplink, and a copy would make it slower. It is
 // hedged only if its node has been silent for longer than a ping takes, and once in BULKY_HEDGE_MS.
 const BULKY_BYTES = 4000;
@@ -34,8 +32,8 @@ const SILENCE_MS = 2500;
 const BUSY_PING = /^:busy (\d)$/;
 // An upload, each piece of a download or the deletion of a recording may take this long.
 const SLOW_MS = 30000;
-// A stream is asked of at most so many silent nodes at once, which reaches past three dead API nodes to a member.
-const MOST_OPENINGS = 4;
+// At most so many silent nodes are asked at once, which reaches past three dead API nodes to a member.
+const MOST_ASKED = 4;
 // A member of the ledger asks a stream's client to move to the API nodes, which it names.
 const MOVE = ":move ";
 // A client that cannot reach the API nodes still tries them every few minutes.
@@ -142,12 +140,14 @@ export class Client extends EventTarget {
   }
 
   /**
-   * Asks the present node, and the next too if that is silent for a while. The first definite answer counts.
+   * Asks the present node, and one more whenever all that were asked have been silent for a while. The first definite answer counts.
    * @param {string} path @param {Record<string, string>} headers @param {RequestInit} options @param {Outcome} outcome
    */
   #hedge(path, headers, options, outcome) {
     const first = this.nodes.present;
-    let waiting = 0, timer = 0, hedges = this.nodes.urls.length > 1 ? 1 : LONE_HEDGES;
+    // A lone URL may be a proxy's, which hands each request to any node, a hung one too. So it is itself asked again.
+    let hedges = (this.nodes.urls.length > 1 ? Math.min(MOST_ASKED, this.nodes.urls.length) : MOST_ASKED) - 1;
+    let [waiting, timer, last] = [0, 0, first];
     return new Promise((resolve, reject) => {
       const ask = async (/** @type {number} */ node) => {
         waiting++;
@@ -162,7 +162,7 @@ export class Client extends EventTarget {
       };
       ask(first);
       const hedge = () => {
-        if (this.#mayHedge(String(options.body))) ask(this.nodes.after(first));
+        if (this.#mayHedge(String(options.body))) ask((last = this.nodes.after(last)));
         if (--hedges > 0) timer = setTimeout(hedge, HEDGE_MS);
       };
       timer = setTimeout(hedge, HEDGE_MS);
@@ -253,7 +253,7 @@ export class Client extends EventTarget {
       const ask = async (/** @type {number} */ node) => {
         const unwanted = new AbortController();
         waiting.add(unwanted);
-        if (++asked < Math.min(MOST_OPENINGS, this.nodes.urls.length)) timer = setTimeout(() => ask(this.nodes.after(node)), HEDGE_MS);
+        if (++asked < Math.min(MOST_ASKED, this.nodes.urls.length)) timer = setTimeout(() => ask(this.nodes.after(node)), HEDGE_MS);
         try {
           const response = await this.#stream(node, path, headers, firstOf([stop, unwanted.signal]));
           if (unwanted.signal.aborted) return;
