@@ -19,7 +19,9 @@ export class NativePlayback {
 
   /** @param {HTMLVideoElement} video It has just been given the source. @param {number} now */
   constructor(video, now) {
-    [this.#video, this.#attachedAt, this.#sampledAt] = [video, now, now];
+    this.#video = video;
+    this.#attachedAt = now;
+    this.#sampledAt = now;
   }
 
   /** Looks at the video. @param {number} end The feed's. @param {number} now */
