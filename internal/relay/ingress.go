@@ -49,20 +49,21 @@ func (c *conn) readVideo(now clock.Time, p *rtc.Packet, packet *trunk.Packet) (l
 // unmarkedFrames counts the frames of video that have begun since a packet last had the marker bit. A mixer can end a frame
 // at the next one's first packet, but we and the listeners go by the marker.
 type unmarkedFrames struct {
+	seq   rtc.Seq
 	time  uint32
 	count uint8
 }
 
-// take notes a packet, and reports whether more frames have gone without a marker than loss would explain.
+// take notes a packet, and reports whether many frames have had no marker. One whose last packet is missing does not count.
 func (u *unmarkedFrames) take(h rtc.Header) bool {
-	const explained = 20
+	const many = 20
 	if h.Marker {
 		u.count = 0
-	} else if h.Time != u.time && u.count <= explained {
+	} else if h.Time != u.time && h.Seq == u.seq+1 && u.count <= many {
 		u.count++
 	}
-	u.time = h.Time
-	return u.count > explained
+	u.seq, u.time = h.Seq, h.Time
+	return u.count > many
 }
 
 // reportOversized reports an RTP packet that is dropped for its size. It has not been authenticated, so nothing else follows from it.
