@@ -6,13 +6,13 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 | role | open | limits | closed |
 |---|---|---|---|
-| [Relay](#relay) | 18 | 6 | 135 |
+| [Relay](#relay) | 17 | 6 | 137 |
 | [Mixer](#mixer) | 3 | 1 | 71 |
 | [Control](#control) | 10 | 1 | 149 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
 | [Store](#store) | 1 | 2 | 82 |
-| [Edge](#edge) | 2 | 1 | 44 |
-| [Clients](#clients) | 3 | 0 | 55 |
+| [Edge](#edge) | 1 | 1 | 45 |
+| [Clients](#clients) | 3 | 0 | 60 |
 | [Operation](#operation) | 1 | 0 | 25 |
 | [Tests](#tests) | 5 | 0 | 20 |
 
@@ -31,7 +31,6 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A relay that missed a return to the air saved nothing from after it](a-relay-missed-a-return.md)
 - [A revocation was acknowledged before the relay's loop woke](a-revocation-was-acknowledged-before-its-loop-woke.md)
 - [An overloaded relay lost speech, and nothing counted it](an-overloaded-relay-lost-speech.md)
-- [FFmpeg over WHIP freezes on a lossy link if it sends few packets](ffmpeg-is-sent-more-than-it-reads.md)
 - [Firefox put a picture from under a mute in the recording](firefox-recorded-a-picture-from-under-a-mute.md)
 - [The first words after a change that a cut-off relay missed are only in the quarantine](first-words-at-a-cut-off-relay.md)
 - [About one random show in 500 misdates media across a mute](random-shows-misdated-media.md)
@@ -146,6 +145,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A speaker's audio stayed choppy after a stall](audio-stayed-choppy-after-a-stall.md)
 - [Backlogs left the queue before the evidence that dates them](backlogs-left-before-their-dates.md)
 - [A relay that could send and not receive kept its rooms silent for 10 s](deaf-relay-keeps-its-speakers.md)
+- [FFmpeg over WHIP freezes on a lossy link if it sends few packets](ffmpeg-is-sent-more-than-it-reads.md)
 - [Chromium lost a slot's first GOP](first-gop-lost-in-chromium.md)
 - [A sender whose first packets are lost as its numbers wrap is not decrypted](first-packets-lost-at-a-wrap.md)
 - [A guest could silence their seat for whoever had it next](guest-silences-their-seat.md)
@@ -184,6 +184,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A stall in two pieces was taken for a link of 100 kbit/s](stall-taken-for-a-narrow-link.md)
 - [Stalled video from the 3 s after a pause was refused, and some was saved undecodable](stalled-video-after-a-pause-was-refused.md)
 - [A starved relay shed video and kept its rooms](starved-relay-keeps-its-rooms.md)
+- [Two causes of lost video were not listed](two-causes-of-lost-video-were-not-listed.md)
 - [Two relays passed a backlog to and fro without end](two-relays-passed-a-backlog-to-and-fro.md)
 
 ## Mixer
@@ -600,7 +601,6 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 **Open**
 
 - [An RTMP encoder that sent in bursts was left out of the feed](an-encoder-that-sent-bursts-was-left-out.md)
-- [An RTMP encoder whose sound comes in large pieces is only in its track](sound-in-large-pieces-is-not-mixed.md)
 
 **Limits**
 
@@ -648,6 +648,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [Replays at another cell's edge stalled its live feeds](replays-stalled-another-cells-live-feeds.md)
 - [RTMP tracks whose timestamps started apart were withheld, or out of step](rtmp-tracks-that-started-apart.md)
 - [Shaka Player showed no live frame](shaka-showed-no-live-frame.md)
+- [An RTMP encoder whose sound comes in large pieces is only in its track](sound-in-large-pieces-is-not-mixed.md)
 - [Unread downloads kept the next one waiting](unread-downloads-kept-the-next-one-waiting.md)
 - [Each unread download made Varnish hold a whole recording](varnish-held-unread-downloads.md)
 - [Viewers who kept coming kept an old way to another cell in use](viewers-kept-an-old-upstream-in-use.md)
@@ -674,6 +675,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A JavaScript download hung on a silent node](a-javascript-download-hung-on-a-silent-node.md)
 - [Beside a dead edge, a pause delayed a first picture](a-late-first-picture-beside-a-dead-edge.md)
 - [A leave died with its page](a-leave-died-with-its-page.md)
+- [JavaScript calls failed while a control node hung behind a proxy](a-lone-url-was-never-asked-twice.md)
 - [A new player fired the last room's timed messages](a-new-player-fired-the-last-rooms-messages.md)
 - [A page that never connected hid the video of the client on air](a-page-that-never-connected-hid-the-video.md)
 - [A pause of over 2 s left new viewers behind](a-pause-leaves-new-viewers-behind.md)
@@ -687,6 +689,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [The Go client took a proxy's refusal for the service's](a-proxys-refusal-was-final.md)
 - [A Go speaker whose seat was taken over accepted speech for 12 s more](a-replaced-go-speaker-was-not-told.md)
 - [The watch page's replay left out the segments that had failed in an outage](a-replay-skipped-segments.md)
+- [A Go speaker that wrote nothing was deaf at the standby](a-silent-go-listener-was-deaf-at-the-standby.md)
 - [A `Speaker` that had left took a seat, and never connected](a-speaker-that-had-left-took-a-seat.md)
 - [A browser that joined a room with dead relays kept its seat](a-speaker-waited-for-dead-relays.md)
 - [A speaker who left while joining went on air](a-speaker-who-left-while-joining-went-on-air.md)
@@ -703,8 +706,11 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [The Go clients stayed on a dead HTTPS connection](go-clients-stayed-on-a-dead-https-connection.md)
 - [The Go speaker's frames repeated at a change of relay](go-frames-repeated-at-a-move.md)
 - [Browsers played a kicked speaker under the next guest's name](kicked-speaker-played-as-the-next.md)
+- [Without MediaSource, the page said LIVE over a frozen picture](live-over-a-frozen-picture.md)
 - [A proxy's error in JSON ended a speaker](proxys-error-ends-a-speaker.md)
 - [A browser that had been suspended was silent in the feed for seconds](silent-after-waking.md)
+- [Small faults of the pages and the JavaScript client](small-faults-of-the-pages-and-the-client.md)
+- [The Go player hung at a lost part](the-go-player-hung-at-a-lost-part.md)
 - [The JavaScript client repeated an old unmute after a sleep](the-javascript-client-repeated-a-change.md)
 - [The lobby said that a guest would not be seen, and put them on air](the-lobby-put-a-guest-on-air-unwarned.md)
 - [A browser without signaling played a seat's next speaker under the last one's name](the-next-speaker-played-under-the-last-name.md)
