@@ -22,6 +22,7 @@ type showing struct {
 	Played       float64 // seconds of the feed
 	MostBehindMS float64
 	LongestHold  float64 // in ms, without a new frame on screen
+	HoldEnded    int64   // when that one did, in ms since 1970
 	Frames       int
 	Height       int
 	Seeks        int
@@ -59,7 +60,7 @@ func play(t *testing.T, playlist, page string) player {
 		let first, last;
 		video.requestVideoFrameCallback(function shown(now, {mediaTime}) {
 			first ??= mediaTime;
-			if (last) s.LongestHold = Math.max(s.LongestHold, now - last.now);
+			if (last && now - last.now > s.LongestHold) Object.assign(s, {LongestHold: now - last.now, HoldEnded: Date.now()});
 			if (last && mediaTime < last.mediaTime) s.Backward++;
 			last = {now, mediaTime};
 			s.Frames++;
@@ -92,9 +93,16 @@ func (p player) watchFor(d time.Duration) showing {
 // expectUnderFourSecondsBehind fails if the player has ever been further behind.
 func (p player) expectUnderFourSecondsBehind(s showing) {
 	p.t.Helper()
-	if !inTime(p.t, p.began, millis(s.MostBehindMS), 4*time.Second-time.Nanosecond) {
+	if !inTime(p.t, p.began, time.Now(), millis(s.MostBehindMS), 4*time.Second-time.Nanosecond) {
 		p.t.Errorf("it was %.0f ms behind", s.MostBehindMS)
 	}
+}
+
+// heldTooLong reports whether a picture has held for over 3 s.
+func (s showing) heldTooLong(t *testing.T) bool {
+	t.Helper()
+	hold, ended := millis(s.LongestHold), time.UnixMilli(s.HoldEnded)
+	return !inTime(t, ended.Add(-hold), ended, hold, 3*time.Second)
 }
 
 func millis(ms float64) time.Duration { return time.Duration(ms * float64(time.Millisecond)) }
@@ -118,7 +126,7 @@ func TestAStockPlayerPlaysThroughTheDeathOfAMixerAndOfARelay(t *testing.T) {
 	c.kill(must(c.operator.Room(t.Context(), c.demo)).Mixer)
 	p.watchFor(8 * time.Second)
 	c.kill(must(c.operator.Room(t.Context(), c.demo)).Relay)
-	if s := p.watchFor(8 * time.Second); s.LongestHold > 3000 {
+	if s := p.watchFor(8 * time.Second); s.heldTooLong(t) {
 		t.Errorf("it held still for %.0f ms", s.LongestHold)
 	}
 }

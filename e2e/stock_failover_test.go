@@ -50,7 +50,7 @@ func (b *browser) startStockPlayer(name, url string) {
 			video.requestVideoFrameCallback(shown);
 			if (!video.played.length || video.played.end(video.played.length - 1) - video.played.start(video.played.length - 1) < 1) return;
 			first ??= mediaTime;
-			if (last) s.LongestHold = Math.max(s.LongestHold, now - last.now);
+			if (last && now - last.now > s.LongestHold) Object.assign(s, {LongestHold: now - last.now, HoldEnded: Date.now()});
 			if (last && mediaTime < last.mediaTime) s.Backward++;
 			last = {now, mediaTime};
 			s.Frames++;
@@ -114,7 +114,7 @@ func TestStockPlayersPlayALadderThroughTheDeathOfItsMixerAndOfTheirEdge(t *testi
 			b.until("showings[%[1]q].Played > %f || showings[%[1]q].Errors.length", name, before[name].Played+seconds)
 			s := eval[showing](b, "return showings[%q]", name)
 			t.Logf("%s, through %s: %+v", name, through, s)
-			if len(s.Errors) > 0 || s.Backward > 0 || s.LongestHold > 3000 {
+			if len(s.Errors) > 0 || s.Backward > 0 || s.heldTooLong(t) {
 				t.Errorf("%s did not play on through %s", name, through)
 			}
 		}

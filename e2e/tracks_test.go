@@ -224,15 +224,20 @@ func TestSpeechThatANarrowedUplinkDelaysIsInTheFeedOrTheSpeakersTrack(t *testing
 	c := startOpenCell(t)
 	r := c.openRoomOfThree(room.Real)
 	var sent, bytesPerSecond, droppedAudio int
-	var free time.Time // when the queue will be empty
+	var free time.Time     // when the queue will be empty
+	var spoken []time.Time // when the browser sent each packet of audio
 	n := c.newNetwork(scenario.Link{Delay: 20 * time.Millisecond}, 1)
 	n.uplink = func(datagram []byte, sentAt time.Time) (queued time.Duration, passes bool) {
+		const opus, redundant = 111, 63 // Chromium's payload types
+		isAudio := datagram[0]>>6 == 2 && (datagram[1]&0x7F == opus || datagram[1]&0x7F == redundant)
+		if isAudio {
+			spoken = append(spoken, sentAt)
+		}
 		if sent += len(datagram); bytesPerSecond == 0 {
 			return max(0, free.Sub(sentAt)), true
 		}
 		if queued = max(0, free.Sub(sentAt)) + time.Duration(len(datagram))*time.Second/time.Duration(bytesPerSecond); queued > time.Second {
-			const opus, redundant = 111, 63 // Chromium's payload types
-			if kind := datagram[1] & 0x7F; datagram[0]>>6 == 2 && (kind == opus || kind == redundant) {
+			if isAudio {
 				droppedAudio++
 			}
 			return 0, false
@@ -274,8 +279,23 @@ func TestSpeechThatANarrowedUplinkDelaysIsInTheFeedOrTheSpeakersTrack(t *testing
 			}
 		}
 	}
-	locked(func() { dropped = time.Duration(droppedAudio) * step })
-	t.Logf("the link dropped %v of speech; the feed lacks %v, of which the track lacks %v", dropped, unmixed, lost)
+	opening := feedBegan(&manualCell{cell: c}, r.ID)
+	began, ended := opening.Add(time.Duration(from)*time.Second), opening.Add(time.Duration(to)*time.Second)
+	unsent := ended.Sub(began)
+	locked(func() {
+		dropped = time.Duration(droppedAudio) * step
+		for _, at := range spoken {
+			if at.After(began) && at.Before(ended) {
+				unsent -= step
+			}
+		}
+	})
+	t.Logf("the browser did not send %v of speech, and the link dropped %v; the feed lacks %v, of which the track lacks %v",
+		unsent, dropped, unmixed, lost)
+	if unspoken := min(unsent, stolenBetween(began, ended)); unspoken > 0 { // A browser makes no sound while it lacks CPU.
+		lateByTheHost(t).Errorf("the browser made %v less sound", unspoken)
+		unmixed, lost = unmixed-unspoken, lost-unspoken
+	}
 	if lost > dropped+10*step {
 		t.Errorf("%v of speech is in neither the feed nor the track, and the link dropped only %v", lost, dropped)
 	}
