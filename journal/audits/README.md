@@ -84,3 +84,4 @@ each passed once, and failed at seed 5101 with a lag of over 300 ms (`aligned`, 
 [The tests of the last fixes](the-tests-of-the-last-fixes.md) were read likewise. A changed default had disarmed a planted bug and loosened three helpers, which are restored.
 [The gate under stalls and pauses](the-gate-under-stalls-and-pauses.md) leaked nothing. Six older ways to misplace media were found, and one of them loses a packet.
 [The runbooks with one slip or fault in each](runbooks-with-one-fault.md) lost nothing that had a sound copy. Three of the five finds concern a backup that is damaged or half copied.
+[A cell at its limits](a-cell-at-its-limits.md) lost no segment, leaked nothing, and kept its seats in order. Seat changes buried a slow relay in TLS handshakes, and it lost speech.
