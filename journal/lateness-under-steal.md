@@ -5,7 +5,7 @@ Only seconds count in which the host took over a quarter of the test's cores, wh
 
 ## The problem
 
-Three whole runs of CI each failed one test while the host took 54 to 72% of its cores. The timed tests run for 50 minutes, so some of them meet such a spell in most runs.
+Three whole runs of CI failed while the host took 54 to 72% of its cores. The timed tests run for 50 minutes, so some of them meet such a spell in most runs.
 The lab's verdict already had a rule for steal. Tests that are written by hand, and the audit's drills, had none.
 
 ## Imitating it
@@ -22,7 +22,9 @@ Our first imitation was too kind. A guest's scheduler moves a thread away from a
 ## What no server can mend
 
 **A stock player falls behind.** Chromium's clock for media runs slowly while it lacks CPU, and hls.js with its defaults never plays faster to make that up. It was up to 5.1 s behind, with no hold of over 0.4 s, so it had the parts that it needed.
-`TestAStockPlayerStaysUnderFourSecondsBehindThoughItsHostSteals` shows it.
+`TestAStockPlayerStaysUnderFourSecondsBehindThoughItsHostSteals` shows it. In four runs that we read, the playlist was at most 1.05 s behind, and the player 4.3 to 4.6 s.
+
+**A browser makes less sound.** The same slow clock had one send up to 3.4 s less speech than the time that passed, as counted at its link.
 
 **Speech that a starved sender holds back is late.** The audit's own speakers sent up to 3 s late. The mix must leave that out, and it is then in the speaker's track.
 
@@ -41,4 +43,6 @@ We think that these packets begin a visit to the other relay. A relay dates such
 | Raise the limits | Every run on a quiet host would be judged more loosely. |
 | **Accept lateness up to the time that was stolen** | Kept. On a quiet host that time is zero, so each test is as strict as it was. |
 
-The time is that of the worst hit core, from 5 s before the measured span, as in the lab's verdict. A drill's findings are each held against the steal around their own moment. A hole in its feed counts as lateness only if the speaker's track fills it.
+The time is that of the worst hit core, from 5 s before the measured span, as in the lab's verdict.
+At first every stolen moment of such a second counted, without a bound. An independent check showed that 30% for 20 s then let a player be 10 s behind. So a second now counts (share - 0.25) / 0.75, which is 0.6 s at 70%, and the sum is at most 8 s.
+A drill's findings are each held against the steal around their own moment. A hole in its feed counts as lateness only if the speaker's track fills it.

@@ -115,3 +115,72 @@ It was [23% before](../chance-in-virtual-time.md#margins) the relay [stopped res
 - `TestWhatIsSaidOutlivesTheRelayThoughTheRoomEndsAtOnce`, `TestWhatIsSaidWithNoMixerOutlivesTheRelay`
 
 ## Under steal
+
+These runs had [imitated steal](../lateness-under-steal.md), on two cores, or three in four runs. That is fewer than most of these tests book, so a spell leaves them less CPU than it would in CI.
+The share was 55 to 70%, for about a third of the time. The first 28 runs had the kinder imitation. **So few runs cannot show that a test is safe.**
+
+We took the tests in this order of risk, which came from reading them:
+
+1. The four drills, which run for over a minute each, had no rule for steal, and had failed CI so.
+2. The stock players' delay, with under a second to spare, and their holds at a death.
+3. The rehearsal of 2,000 rooms, which uses 40% of its cores.
+4. Limits of 0.4 to 1 s on a gap in sound or picture, and tests that take a browser's sound for steady.
+5. Limits of 3 s and more on a failover.
+6. The lab's scenarios, whose verdict has a rule for steal, and tests that wait for a minute.
+
+Of 127 runs of 87 tests, 13 failed.
+
+| test | runs | failed | cause |
+|---|---|---|---|
+| `TestAStockPlayerIsUnderFourSecondsBehind` | 4 | 1 | Chromium played slowly, and was 5.1 s behind. That is now the known bug. |
+| `TestTheFeedIsUnderFourSecondsBehindThroughVarnish` | 4 | 2 | The same, at 4.1 and 4.6 s. |
+| `TestStockPlayersPlayALadderThroughTheDeathOfItsMixerAndOfTheirEdge` | 3 | 1 | video.js held for 4.0 s, as the real feed fell behind. That is now the known bug. |
+| `TestARelayThatIsCutOffAndPausedHandsInOnlyWhatWasOnAir` | 2 | 1 | `in_step`, `kept` and `recorded`, on two cores of which it needs 1.8. It passed on three cores at 55%. |
+| `TestALossOfPowerEverywhereSparesWhatTheRelaysSynced` | 2 | 1 | `in_step`, by up to 1.3 s. That is now a known bug, up to the steal. |
+| `TestPrivateShowsKeepTheirRulesWhileAnyNodesFail` | 1 | 1 | `in_step`, for two lone packets. The same. |
+| `TestSeatChangesArePromptInACellOfTwoThousandRooms` | 2 | 2 | Once p99 was 2.1 s, which is now the known bug. Once 2 of 700 openings were refused with "no mixer is up", after nine spells. **That would still fail.** |
+| `TestSpeechThatANarrowedUplinkDelaysIsInTheFeedOrTheSpeakersTrack` | 5 | 4 | The browser made 1.1 to 3.4 s less sound, which the test took for a loss and now counts at the link. **Three of four later runs still failed:** twice about 0.4 s more was in neither the feed nor the track, and once the feed lacked 7.4 s. Neither is traced. |
+| `TestAStockPlayerStaysUnderFourSecondsBehindThoughItsHostSteals` | 9 | 0 | It is new, and makes its own steal. |
+
+These ran once, and the lab found the run invalid, with nothing broken that no fault excuses:
+
+- `TestSmallStallsScenarioKeepsEveryPromise`, `TestSmallStockScenarioKeepsEveryPromise`, `TestSpeakersLeaveAControlNodeWithABadLink`
+
+These passed three times:
+
+- `TestAGoSpeakerWithAnEpochIsHeardFromItsUnmuteAndNoSooner`, `TestASlotsFirstGOPSurvivesReordering`, `TestChecksFromOtherAddressesKeepTheOneInUse`
+- `TestChromiumIsRecordedWhileItsDownlinkIsDead`, `TestChromiumSendsItsVideoWhileItsDownlinkIsDead`
+
+These passed twice:
+
+- `TestACameraThatSendsKeyframesOnRequestNeverFreezes`, `TestAHungEdgeDoesNotStopTheFeedBehindNginx`, `TestAHungEdgeDoesNotStopTheFeedBehindVarnish`
+- `TestAStockPlayerPlaysThroughTheDeathOfAMixerAndOfARelay`, `TestChromiumIsBackSoonAfterAChangeOfNetwork`, `TestChromiumIsHeardAfterItMovesBack`
+- `TestChromiumKeepsItsVideoThroughAShortStall`
+
+These passed once:
+
+- `TestABacklogOfManyChangesIsDrawnAsTheRoomLookedAtEachTime`, `TestABanBindsAtTheEdgesOfEveryCell`, `TestABrowserIsBackAfterAChangeToANarrowNetwork`
+- `TestABrowserIsBackThoughItsOffersAreSlow`, `TestABrowserJoinsOverANarrowUplink`, `TestABrowserJoinsPromptlyPastADeadCell`
+- `TestABrowsersColourReachesTheFeed`, `TestABrowsersVideoIsInTimeAcrossAnOcean`, `TestACameraThatSendsKeyframesOnRequestOutlastsATimeWithNoMixer`
+- `TestACameraThatSendsKeyframesOnRequestOutlastsItsMixer`, `TestADownloadFromAnotherCellDoesNotWaitForASilentEdge`, `TestAFullLinkIsRationed`
+- `TestAGoSpeakerStopsSoonAfterAnotherClientHasTakenItsSeat`, `TestAGuestCannotFreezeTheFeedByMutingThemselves`, `TestAGuestInChromiumComesThroughBackstageIntoARealShow`
+- `TestAHostCannotExhaustControlByShowingTheirRoom`, `TestAHungEdgeDoesNotHoldADownloadBehindNginx`, `TestAJoinerDoesNotWaitForALeaderThatHasFallenSilent`
+- `TestAKickedGuestCannotSilenceTheNextInTheirSeat`, `TestALayoutAndItsMessagesOutlastTheMixerAndObeyAKickAndADeletion`, `TestAMuteLeavesAnothersCameraWithRareKeyframesInTheFeed`
+- `TestAPhoneOverRTMPIsInStepAgainAfterEitherTrackHasPaused`, `TestARestreamOutlivesANodeOfEachRoleAndObeysAKick`, `TestASignalledEdgeHandsItsRestreamOverWithoutLosingAFrame`
+- `TestASignalledEdgeWaitsForADestinationThatIsBehind`, `TestASmallBackboneRunPasses`, `TestASpeakerLeavesASilentRegionWithinThreeSecondsAndReturnsToIt`
+- `TestASpeakerUnderNodeTalksWithChromium`, `TestAStreamEndsWithItsToken`, `TestASyntheticSpeakerIsSeenAndHeardInARealRoom`
+- `TestAViewerCannotStopKicksInOtherRooms`, `TestAnAcknowledgedUnmuteIsRecordedThoughTheMixerHasLostTheLedger`, `TestAnEdgeThatHangsAfterTheOthersRestartDoesNotStopTheFeedBehindNginx`
+- `TestAnEdgeThatIsCutOffDoesNotSlowTheFeedBehindNginx`, `TestAnEncoderWithLookaheadIsSeenWhenItIsHeard`, `TestAnRTMPEncoderIsSeatedMutedAndKickedAndOutlivesItsRelay`
+- `TestAnRTMPEncoderOfOneFrameASecondIsInTheFeed`, `TestChromiumRecoversVideoFromFEC`, `TestChromiumRecoversVideoFromFECFromTheJoinOn`
+- `TestChromiumTalksWithOnlyWhatReactNativeHas`, `TestEveryMemberIsReplacedWhileARoomPlays`, `TestEveryWayOfSendingH264IsSeenAfterAnUnmuteAndAFailover`
+- `TestFirefoxIsBackSoonAfterAChangeOfNetwork`, `TestHalfOfAFullRelaysRoomsTurnHostile`, `TestMutesLeaveAnothers1080pCameraInTheFeed`
+- `TestNoFloodOfConnectionsLocksOthersOut`, `TestNoTokenHolderCanTakeWhatIsAnothers`, `TestNothingThatASlowEncoderFilmedUnderAMuteIsSaved`
+- `TestOneSpeakerCannotStopTheOthers`, `TestOneViewerCannotStopEveryRoomsChanges`, `TestPlayersSurfaceTheFeedsEventsLiveAndInReplay`
+- `TestRTMPEncodersAreRefusedReplacedAndComeBack`, `TestShakaPlaysSyntheticAndRealRoomsLive`, `TestSoundThatCatchesUpAloneTakesNothingFromUnderAMute`
+- `TestSpeakersLeaveARelayThatCannotHearThem`, `TestTheEndOfASilentlyDeadMemberHoldsNoFeed`, `TestTheGoSpeakerAndPlayerOutliveARelayAnEdgeAndAToken`
+- `TestTheLabSaysWhatWentWrong`, `TestTheLedgerServesSoonAfterARemovedMemberReturnsFirst`, `TestTheLedgerServesSoonAfterTwoMembersReturnTogether`
+- `TestTheWatchPageJumpsToLiveAfterAnOutage`, `TestValidRequestsCannotStopEveryRoomsChanges`, `TestVideoThatTheMixerWillNotTakeIsReportedEverywhereUntilItIsMended`
+
+The other timed tests were not soaked. The likeliest of them to fail are those that need more than two cores' worth of CPU: the real show of four voices, the three browsers' show, the tutorial's application and Chromium's video at 5% loss.
+
+**More memory overbooks nothing.** With 64 GiB the runner allows 33 tests at once, where 32 GiB allowed 13. In a replay of the records on eight cores, the bookings of CPU let at most 12 run, so the two schedules are the same.
