@@ -47,7 +47,7 @@ func (n *Node) put(ctx context.Context, via, route string, message any) error {
 		return err
 	}
 	req.Header["Idempotency-Key"] = nil // This lets the transport go on past idle connections that are dead.
-	res, err := n.Mesh.HTTP.Do(req)
+	res, err := n.Mesh.Spilling.Do(req)
 	if err != nil {
 		return err
 	}

@@ -32,6 +32,8 @@ type Mesh struct {
 	// Bulk is Multiplexed on other connections, for large answers that can wait. On a path that is long and lossy,
 	// one TCP connection carries a few Mbit/s, and all that shares it waits in one queue.
 	Bulk *http.Client
+	// Spilling is HTTP until many requests wait for a node, and Multiplexed for the rest. It is for requests that are repeated until answered.
+	Spilling *http.Client
 
 	identity *Identity
 	streams  sync.Map // protocol name to func(net.Conn)
@@ -39,7 +41,7 @@ type Mesh struct {
 
 // New returns a mesh that can dial at once, and answers once it is served.
 func New(id *Identity) *Mesh {
-	return &Mesh{
+	m := &Mesh{
 		Mux: http.NewServeMux(),
 		HTTP: &http.Client{Transport: &http.Transport{
 			DialContext:         dialForRequests,
@@ -53,6 +55,8 @@ func New(id *Identity) *Mesh {
 		Bulk:        newMultiplexed(id),
 		identity:    id,
 	}
+	m.Spilling = &http.Client{Transport: &spillingTransport{apart: m.HTTP.Transport, shared: m.Multiplexed.Transport}}
+	return m
 }
 
 func newMultiplexed(id *Identity) *http.Client {
