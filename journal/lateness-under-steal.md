@@ -1,7 +1,7 @@
 # What may a test accept when the host steals its cores?
 
 **The rule.** No limit changes. A miss counts as [a known bug](../docs/known-issues.md#a-host-that-steals-over-a-quarter-of-the-cpu-makes-media-late-by-as-much-as-it-takes) only if it is lateness, and only by as much as the host is measured to have taken just then.
-Only seconds count in which the host took over a quarter of the test's cores, which is the slack that servers must leave. A loss, a leak or a wrong answer fails a test whatever the steal.
+Only seconds count in which the host took over a quarter of the test's cores, which is the slack that servers must leave. A loss, a leak or a wrong answer fails a test whatever the steal, but for [speech that lies out of place](bugs/a-held-visit-lies-out-of-place.md), which is a known bug of its own. [An independent check](audits/the-tests-under-steal.md) has the bounds and the weak points.
 
 ## The problem
 
@@ -32,7 +32,7 @@ Our first imitation was too kind. A guest's scheduler moves a thread away from a
 
 **Speech lies out of place in a track.** This failed a drill in CI, and each of three drills under the imitation. [The earlier fix](bugs/two-misplacements-on-a-host-that-stole.md) did not remove it.
 In the lighter runs it was a lone packet, or a run of up to a second, that lay 0.4 to 1.3 s late with its neighbours in place. Most were sent or heard about that late. Under the heaviest load, runs also lay up to 2.3 s early.
-We think that these packets begin a visit to the other relay. A relay dates such a packet by its arrival, since a browser's timestamps stand still on the connection that it does not use. The records do not show moves, so that is not proved.
+We think that these packets begin a visit to the other relay. A relay dates such a packet by its arrival, since a browser's timestamps stand still on the connection that it does not use. The records do not show moves, but [such a visit gives the same symptom](bugs/a-held-visit-lies-out-of-place.md) in virtual time.
 
 ## The options
 
