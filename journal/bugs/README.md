@@ -6,13 +6,13 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 
 | role | open | limits | closed |
 |---|---|---|---|
-| [Relay](#relay) | 17 | 6 | 137 |
+| [Relay](#relay) | 18 | 6 | 137 |
 | [Mixer](#mixer) | 3 | 1 | 71 |
-| [Control](#control) | 10 | 1 | 149 |
+| [Control](#control) | 10 | 1 | 150 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
 | [Store](#store) | 1 | 2 | 82 |
 | [Edge](#edge) | 1 | 1 | 45 |
-| [Clients](#clients) | 3 | 0 | 60 |
+| [Clients](#clients) | 4 | 0 | 60 |
 | [Operation](#operation) | 1 | 0 | 25 |
 | [Tests](#tests) | 5 | 0 | 20 |
 
@@ -33,6 +33,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [An overloaded relay lost speech, and nothing counted it](an-overloaded-relay-lost-speech.md)
 - [Firefox put a picture from under a mute in the recording](firefox-recorded-a-picture-from-under-a-mute.md)
 - [The first words after a change that a cut-off relay missed are only in the quarantine](first-words-at-a-cut-off-relay.md)
+- [Muted speech from a new address goes to the quarantine at a return to a relay](muted-strays-go-to-the-quarantine.md)
 - [About one random show in 500 misdates media across a mute](random-shows-misdated-media.md)
 - [Trials of video cut a narrow listener's audio](trials-of-video-cut-a-listeners-audio.md)
 - [A packet lay late, and a picture was quarantined, on a host that stole its cores](two-misplacements-on-a-host-that-stole.md)
@@ -429,6 +430,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [Rooms that named a node raced for one fence, and opened late](openings-that-named-a-node-raced.md)
 - [New rooms went to a cell whose stores were down](openings-went-to-a-cell-without-stores.md)
 - [Paging the recordings missed a room that ended meanwhile](paging-missed-a-room-that-ended.md)
+- [Seat changes buried a slow relay in TLS handshakes, and it lost speech](seat-changes-buried-a-slow-relay-in-handshakes.md)
 - [A host took 2 GB of a control node by showing their own room](showing-a-room-took-gigabytes.md)
 - [A signaling stream outlived its token](stream-outlives-its-token.md)
 - [The nodes' site pinned every new room](the-nodes-site-pinned-new-rooms.md)
@@ -659,6 +661,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 **Open**
 
 - [A Go speaker that restarts before it has claimed a role cannot join again](a-go-speaker-loses-its-secret.md)
+- [An image that needs over 25 s to upload fails in the Go client](a-long-upload-still-starves-itself.md)
 - [Over HTTP/2, a player on a narrow link froze and never fell back to sound](a-player-froze-on-a-narrow-link.md)
 - [On full cores, viewers never showed the current picture](viewers-on-full-cores-fell-behind.md)
 
