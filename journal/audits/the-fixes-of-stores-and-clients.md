@@ -40,6 +40,7 @@ Each case ran once.
 | Six speakers changed their port 16 times each, around mutes and unmutes | Nothing leaked, and nothing was lost. |
 | A muted speaker's lost tail was resent, and a muted speaker's timestamps jumped ahead | Nothing leaked. |
 | FFmpeg over WHIP was muted twice | The feed and the track had what they had before the changes, within 0.4 s at each edge. |
+| FFmpeg over RTMP was muted twice, with sound at 48 kHz and at 8 kHz | Neither feed nor track had muted speech. At 8 kHz the sound was in the feed, 3 s after each unmute. |
 | A cell of 8443550d was upgraded node by node under a show, control nodes last | All 161 segments were unchanged, and all 7,940 packets of speech were saved. The status was well after each step. |
 | Six shapes of Chromium's offer went to `offers` and to WHIP | `offers` took all. WHIP refused the three with further `sendrecv` sections, as the guide says. |
 | The Go player opened an ended, a deleted, an unknown and an invalid room, two absent renditions and a bad token | It ended as it did before. |
@@ -58,5 +59,6 @@ These earlier finds no longer show: the silent Go listener at the standby, the G
 
 ## Not tested
 
-Firefox, pion, the new pacing of the player and of RTMP, a browser's own player, the status on S3 and through API nodes, an upgrade with control nodes first, and a recovery beside an old copy of a disk.
+Firefox, pion, the player's new pacing, a browser's own player, the status on S3 and through API nodes, an upgrade with control nodes first, and a recovery beside an old copy of a disk.
 A first try at the upgrade was given up when the overloaded cell lost its ledger, with only its relays upgraded.
+The earlier case of an RTMP encoder that runs 5% fast could not be set up under this load, with the new programs or the old.
