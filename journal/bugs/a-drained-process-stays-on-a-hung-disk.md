@@ -10,5 +10,6 @@
 Only an edge was tried. A role that must write before it exits would wait for the disk in any case.
 
 **Test.** `TestADrainedEdgeExitsThoughItsDiskHangs` in e2e, which is expected to fail. It requires that the program has exited, and that the process is gone once the disk answers.
+It passed 28 runs of 30 on two cores at a load average of 125. In the other two the new cell was not ready within a minute, before any disk was frozen, as commits took up to 6 s.
 
 **Role.** Operation.

@@ -18,5 +18,6 @@
 **Not shown.** The runs that found it need 16 cores, and were not repeated with the fix. Offers still take a connection each.
 
 **Test.** `TestAPeerThatIsSlowToAnswerIsSparedAHandshakeForEachRequest` in internal/wire/mesh.
+Four tests of kicks under cuts also ran on real nodes. At a load average of 120, two of them failed because the ledger did not answer, one as its cell started. Both passed at half that load.
 
 **Role.** Control.
