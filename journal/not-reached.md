@@ -25,7 +25,6 @@ Firefox's stale picture, muted speech from a new address, a held visit to the st
 
 - **Seats.** [Two rooms' changes were not linearizable](runs/against-0.8.0.md) in a storm that collapsed. [An error of the lab's](bugs/the-lab-gave-a-signal-to-the-wrong-request.md) gives the same report, and is fixed. No record of that run is left to confirm it.
 - **Cells of different builds.** A request with a field that another cell's older build does not know gets that cell's 400, and not `unavailable`. No field is new since 0.8.0, so this shows only beside a cell of 0.7.0.
-- **Relays.** A cut-off relay quarantines all that was sent in a room where nobody was ever on air.
 - **Control.** Admission took too many small rooms that filled later. `TestRoomsThatOpenWithOneHostAndFillLaterDoNotOverfillARelay` shows the likely fix, and no valid run has. A kicked guest's repeat [got another refusal after the end](audits/a-cell-at-its-limits.md); a `join` and a `leave` did not repeat that on two control nodes with a ledger in memory.
 - **Encoders.** RTMP at five pictures a second with B-frames had no picture in the feed. One more run, on busy cores, had about a third of them and the problem `late`, and no such problem without B-frames. It was not traced.
 

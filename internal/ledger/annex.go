@@ -23,14 +23,15 @@ func airKey(id room.ID, version uint64) string {
 }
 
 // logAir returns the steps that record the revocations and the video pauses which seats have gained since a version.
-// At the room's end they record its bans too, which go on guarding the recording.
+// At the room's end they record its bans too, which go on guarding the recording. The end always has an entry, which tells an empty
+// log from one that was lost.
 // The callers' quotas of changes bound the log, as they bound the room's stored answers.
 func logAir(id room.ID, since uint64, seats *room.Seats) (steps []Op) {
 	if seats.Ended && len(seats.Identities.Bans) > 0 {
 		steps = append(steps, PutJSON(participantsPrefix(id)+"bans", seats.BanNews()))
 	}
 	added := seats.AirLogAfter(since)
-	if added.Empty() {
+	if ends := seats.Ended && seats.Version > since; added.Empty() && !ends {
 		return steps
 	}
 	for i := range added.Revocations {

@@ -260,7 +260,7 @@ func foldAnnexes(ctx context.Context, kv ledger.KV, feeds []ledger.Feed, b *pack
 			return feeds[:i], nil
 		}
 		feeds[i].AddAddenda(a.Addenda...)
-		if !a.AirLog.Empty() {
+		if !a.AirLog.Empty() || a.AirLog.Whole {
 			feeds[i].AirLog = catalog.AddAirLog(b, pack.Label{Room: a.Room, Kind: pack.AirLog}, a.AirLog)
 		}
 	}

@@ -19,6 +19,8 @@ Later packets could not raise the bound either. A repair is due at the pace of i
 
 **Cost.** Eight bytes for each remembered side of a gap.
 
+**On real processes** `kept` then held with 30 rooms and with 20. The lab's lag made both runs invalid.
+
 **Test.** `TestTheFirstPacketsOfAReturnWithinAStallAreInTheirTrack`. Without the fix it lacks 5 to 29 frames in each of its six cases.
 
 **Role.** Relay.

@@ -16,6 +16,8 @@ We reproduced the loss, and did not trace which NACK the lab's speakers missed.
 
 **Cost.** Up to 3 MB for each loop, a copy of each stray datagram, and a scan of 2,048 addresses for each new one. A flood can push a speaker's datagrams out, and they are then lost as before.
 
+**On real processes** `kept` held with 14 rooms. With 30 on overrun cores, where the lab sent 2.2 s late, 21 audio frames were saved nowhere. That run was invalid, and was not traced.
+
 **Tests.** `TestMediaThatComesFromANewPortBeforeItsCheckIsInItsTrack`, and `TestMutedSpeechFromANewPortStaysOffAirIfItsCheckFollowsAnUnmute` for the gate.
 
 **Role.** Relay.
