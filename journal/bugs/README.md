@@ -10,7 +10,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 | [Mixer](#mixer) | 3 | 1 | 71 |
 | [Control](#control) | 10 | 1 | 150 |
 | [Ledger](#ledger) | 4 | 1 | 40 |
-| [Store](#store) | 1 | 2 | 82 |
+| [Store](#store) | 1 | 2 | 83 |
 | [Edge](#edge) | 1 | 1 | 45 |
 | [Clients](#clients) | 4 | 0 | 60 |
 | [Operation](#operation) | 1 | 0 | 25 |
@@ -574,6 +574,7 @@ It is a limit while [the limits](../../docs/limits.md) do. `go run ./scripts/bug
 - [A store that was wiped while it ran said that it was whole](a-wiped-store-said-it-was-whole.md)
 - [The catalog of an abandoned recovery outranked the real head](an-abandoned-recovery-outranked-the-ledger.md)
 - [An early catalog was misread](an-early-catalog-was-misread.md)
+- [An empty air log was taken for a lost one](an-empty-air-log-was-taken-for-a-lost-one.md)
 - [Full disks stayed full](full-disks-stayed-full.md)
 - [Many shelves stopped every cold start](many-shelves-stopped-every-cold-start.md)
 - [Nothing backed off from an object store, and a failed refresh turned anonymous](object-stores-limits.md)
