@@ -128,7 +128,7 @@ We took the tests in this order of risk, which came from reading them:
 5. Limits of 3 s and more on a failover.
 6. The lab's scenarios, whose verdict has a rule for steal, and tests that wait for a minute.
 
-Of 127 runs of 87 tests, 13 failed.
+Of 141 runs of 87 tests, 13 failed.
 
 | test | runs | failed | cause |
 |---|---|---|---|
@@ -140,7 +140,7 @@ Of 127 runs of 87 tests, 13 failed.
 | `TestPrivateShowsKeepTheirRulesWhileAnyNodesFail` | 1 | 1 | `in_step`, for two lone packets. The same. |
 | `TestSeatChangesArePromptInACellOfTwoThousandRooms` | 2 | 2 | Once p99 was 2.1 s, which is now the known bug. Once 2 of 700 openings were refused with "no mixer is up", after nine spells. **That would still fail.** |
 | `TestSpeechThatANarrowedUplinkDelaysIsInTheFeedOrTheSpeakersTrack` | 5 | 4 | The browser made 1.1 to 3.4 s less sound, which the test took for a loss and now counts at the link. **Three of four later runs still failed:** twice about 0.4 s more was in neither the feed nor the track, and once the feed lacked 7.4 s. Neither is traced. |
-| `TestAStockPlayerStaysUnderFourSecondsBehindThoughItsHostSteals` | 9 | 0 | It is new, and makes its own steal. |
+| `TestAStockPlayerStaysUnderFourSecondsBehindThoughItsHostSteals` | 23 | 0 | It is new, and makes its own steal. |
 
 These ran once, and the lab found the run invalid, with nothing broken that no fault excuses:
 
