@@ -19,7 +19,7 @@
 ## Shown by a test, and not yet tried
 
 These are the bugs that are left under [encoders, players and proxies](../docs/known-issues.md#encoders-players-and-proxies),
-Firefox's stale picture, muted speech from a new address, a held visit to the standby, and the second device that is dated by the first.
+Firefox's stale picture, muted speech from a new address while the old one still works, a held visit to the standby, and the second device that is dated by the first.
 
 ## Reported, with no test yet
 

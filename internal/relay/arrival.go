@@ -10,16 +10,17 @@ import (
 
 // This file hands each of a speaker's packets to their connection's [onair.Queue], with what is known of it as it arrives.
 
-// passOn takes a packet that has its capture bounds, and forwards it or leaves it in the connection's queue.
-func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32, repair bool) {
+// passOn takes a packet that has its capture bounds, and forwards it or leaves it in the connection's queue. The packet is judged as of
+// when it arrived, and the verdict is carried out now.
+func (c *conn) passOn(now, arrived clock.Time, p *trunk.Packet, ssrc uint32, repair bool) {
 	seat, kind := &c.room.seats[c.seat], kindOf(p)
 	a := onair.Arrival{
 		SSRC: ssrc, Bounds: p.Bounds, Gate: c.gate(kind), RoomMayBeLost: c.room.mayBeLost(),
-		Backlog: c.capture.Backlog(ssrc), Delayed: c.mayHaveQueued(now, p, ssrc),
+		Backlog: c.capture.Backlog(ssrc), Delayed: c.mayHaveQueued(arrived, p, ssrc),
 		Repair: repair, Connected: c.greeted, Probed: c.probedAt(), Unqueued: c.capture.Unqueued(ssrc),
 	}
 	if repair {
-		a.ByOpeningReport = c.capture.ByOpeningReport(now, ssrc, p.Time)
+		a.ByOpeningReport = c.capture.ByOpeningReport(arrived, ssrc, p.Time)
 	}
 	if !p.Unbounded { // Its bounds rest on round trips too, and unlike the last probe they keep up with the media.
 		a.Probed = max(a.Probed, p.Earliest())
@@ -39,7 +40,7 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32, repair bool)
 		c.broughtQueue.movedAt = now
 	}
 	if nearAnEdge := earliest.Sub(a.Gate.OpenedAt) < consentLife || !c.queue.Empty(); nearAnEdge && !c.sendOnly() {
-		a.UnseenQueue = c.unseenQueue(now, p, earliest)
+		a.UnseenQueue = c.unseenQueue(arrived, p, earliest)
 	}
 	if !p.Video && earliest.Add(-a.UnseenQueue) < a.Gate.OpenedAt && !p.Unbounded && a.Backlog == 0 {
 		_, a.Provisional = c.earliestBehind(p, ssrc, c.capture.QueuedByFrames(ssrc))
@@ -47,12 +48,12 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32, repair bool)
 	if (p.Unbounded || a.Backlog > 0) && !c.muxed && c.capture.Exact(ssrc) {
 		a.Reported = c.capture.NotBefore(ssrc, p.Time).Add(-c.encodings()[kind])
 	}
-	c.stampForMixers(now, p, ssrc, unstalled, earliest)
+	c.stampForMixers(arrived, p, ssrc, unstalled, earliest)
 
 	if now.Sub(c.rtpAt) > rtc.Patience {
 		c.repeatContext(now)
 	}
-	d := c.queue.Admit(now, p, &a)
+	d := c.queue.Admit(arrived, p, &a)
 	if d.Queued {
 		c.core().counts[countQueued]++
 	}

@@ -37,17 +37,30 @@ func (s *strays) keep(now clock.Time, d rtc.Datagram) {
 	s.next = (s.next + 1) % len(s.ring)
 }
 
-// take yields the datagrams from an address, oldest first, and forgets them.
-func (s *strays) take(now clock.Time, from netip.AddrPort) iter.Seq[rtc.Datagram] {
-	return func(yield func(rtc.Datagram) bool) {
+// take yields the datagrams from an address, oldest first and each with its arrival, and forgets them.
+func (s *strays) take(now clock.Time, from netip.AddrPort) iter.Seq2[clock.Time, rtc.Datagram] {
+	return func(yield func(clock.Time, rtc.Datagram) bool) {
 		for i := range s.ring {
 			kept := &s.ring[(s.next+i)%len(s.ring)]
 			if kept.from != from || now.Sub(kept.arrived) > room.LongestStall {
 				continue
 			}
-			if kept.from = (netip.AddrPort{}); !yield(rtc.Datagram{Addr: from, Data: kept.data}) {
+			if kept.from = (netip.AddrPort{}); !yield(kept.arrived, rtc.Datagram{Addr: from, Data: kept.data}) {
 				return
 			}
+		}
+	}
+}
+
+// receiveStrays takes the strays from an address that a check has just admitted. Each is dated by its arrival, unless the connection has
+// heard from the speaker since. Its bounds would then rest on a round trip or a report that says nothing of so early a packet.
+func (c *conn) receiveStrays(now clock.Time, from netip.AddrPort) {
+	heard := min(now, max(c.heard, c.checkedAt.Add(c.checkRTT)))
+	for arrived, d := range c.core().strays.take(now, from) {
+		if arrived < heard {
+			c.receiveRTP(now, d, heard, true)
+		} else {
+			c.receiveRTP(now, d, arrived, false)
 		}
 	}
 }

@@ -76,7 +76,7 @@ func TestAFloodOfStraysTakesBoundedMemoryAndTheLatestAreKeptInOrder(t *testing.T
 		s.keep(epoch, rtc.Datagram{Addr: from, Data: fmt.Append(nil, i)})
 	}
 	next := sent - maxStrays
-	for d := range s.take(epoch, from) {
+	for _, d := range s.take(epoch, from) {
 		if string(d.Data) != fmt.Sprint(next) {
 			t.Fatalf("datagram %s came in place of %d", d.Data, next)
 		}

@@ -7,7 +7,7 @@
 **Cause.** Only a check admits an address, so SRTP from any other was dropped. NACKs go to the old address until the new one has answered a challenge. A speaker who hears nothing moves to the standby, and the guess at a lost tail is NACKed for one round only.
 We reproduced the loss, and did not trace which NACK the lab's speakers missed.
 
-**Fix.** Each loop keeps its last 2,048 SRTP datagrams from unknown addresses. A check that admits an address hands that address's datagrams to its connection. They count as repairs, since a round trip on the old address may have ended while they waited.
+**Fix.** Each loop keeps its last 2,048 SRTP datagrams from unknown addresses. A check that admits an address hands that address's datagrams to its connection. At first they all counted as repairs, since a round trip on the old address may have ended while they waited. [Now only those that were overtaken do.](muted-strays-go-to-the-quarantine.md)
 
 | weighed | why not |
 |---|---|
