@@ -84,6 +84,7 @@ each passed once, and failed at seed 5101 with a lag of over 300 ms (`aligned`, 
 [The tests of the last fixes](the-tests-of-the-last-fixes.md) were read likewise. A changed default had disarmed a planted bug and loosened three helpers, which are restored.
 [The gate under stalls and pauses](the-gate-under-stalls-and-pauses.md) leaked nothing. Six older ways to misplace media were found, and one of them loses a packet.
 [The runbooks with one slip or fault in each](runbooks-with-one-fault.md) lost nothing that had a sound copy. Three of the five finds concern a backup that is damaged or half copied.
+[The clients and connectors](clients-and-connectors.md) lost no announced part and leaked nothing. One of the six finds lost a Go speaker's video.
 [A cell at its limits](a-cell-at-its-limits.md) lost no segment, leaked nothing, and kept its seats in order. Seat changes buried a slow relay in TLS handshakes, and it lost speech.
 [The fixes of the stores and the clients](the-fixes-of-stores-and-clients.md) were tried on real programs. Two had caused a new bug, of which one puts muted speech in the quarantine.
 [The tests under steal](the-tests-under-steal.md) were compared with their older forms. Their allowances had no bounds, and now have.

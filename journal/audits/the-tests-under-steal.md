@@ -2,7 +2,7 @@
 
 This is a reading of every change to an existing test, checker or scenario since the tests first met steal, by a developer who wrote none of them.
 No scenario, seed or limit changed, and no older test gained a skip or a retry. **On a host that steals under a quarter, every test of time judges as before.**
-The reader made the mends marked *here*, and nobody has checked those in turn. They only take allowances away.
+The reader made the mends marked *here*, and a third developer then read those and the final bounds. They only take allowances away.
 
 ## What was too weak
 
