@@ -86,5 +86,6 @@ each passed once, and failed at seed 5101 with a lag of over 300 ms (`aligned`, 
 [The runbooks with one slip or fault in each](runbooks-with-one-fault.md) lost nothing that had a sound copy. Three of the five finds concern a backup that is damaged or half copied.
 [The clients and connectors](clients-and-connectors.md) lost no announced part and leaked nothing. One of the six finds lost a Go speaker's video.
 [A cell at its limits](a-cell-at-its-limits.md) lost no segment, leaked nothing, and kept its seats in order. Seat changes buried a slow relay in TLS handshakes, and it lost speech.
+[The relay's fixes under load](the-relays-fixes-under-load.md) found no regression. A kicked speaker's first 0.2 s at the standby can go to the quarantine.
 [The fixes of the stores and the clients](the-fixes-of-stores-and-clients.md) were tried on real programs. Two had caused a new bug, of which one puts muted speech in the quarantine.
 [The tests under steal](the-tests-under-steal.md) were compared with their older forms. Their allowances had no bounds, and now have.
