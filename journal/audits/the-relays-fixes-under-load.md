@@ -35,7 +35,7 @@ Two things differ from its figures. We count rooms without a quarantine too. And
 
 The new relay had at most 699 goroutines, and answered for its metrics throughout. **Our one run of the old build did not collapse either,** so the evidence for the fix is four runs without a collapse, and the smaller share of handshakes.
 
-**Seat changes still cost a slow relay speech:** 15 to 71 s of it in a run, and none without them. In two runs all of that went within 1.5 s, as or just after the other two relays woke. We did not trace it.
+**Seat changes still cost a slow relay speech:** 15 to 71 s of it in a run, and none without them. In two runs all of that went within 1.5 s, and within about 3 s of when the other two relays woke. We did not trace it.
 The losses at the others came just after their own pauses. The paused relays' sockets overflowed too, by 27,000 to 193,000 frames of audio, which is a known limit.
 
 The earlier test's run P has admission on, one relay dead, and about 35% of a core for each of the others. We ran it to see whether the later shedding of video costs speech. It did not.
@@ -86,10 +86,10 @@ Every breach of `seat_order` was of a time limit, and every one of `absent` was 
 | `rebinds-stalled`: a new port every 4 s, and a stall of 2 s every 7 s | 201†, 40%: `calm` 1. 202, 34%: none. | 201, 12%: `kept` 4, `calm` 1. |
 | `lossy-spurts`: little talk, 15% loss in bursts, stalls, many mutes | 201†, 37%: none. 202, 46%: none. | 201, 10%: `kept` 1. |
 | `paused-stalls`: stalls and mutes while relays pause | 201, 15%: `kept` 2. 201 to 204, 13 to 14%: none. 205, 14%: `kept` 2. 206, 14%: `speaker_delay` 1, `mix_complete` 1. | 201, 19%: none. 201 to 206, 13 to 33%: none. |
-| seed 205 of it, four more times at 44 to 51% | `kept` 2 in one, and `speaker_delay` in two others. The three without `kept` were invalid. | `kept` 3, 1, 1 and 2, and `speaker_delay` in two. |
+| seed 205 of it, four more times†, at 44 to 51% | `kept` 2 in one, and `speaker_delay` in two others. | `kept` 3, 1, 1 and 2, and `speaker_delay` in two. |
 | `spills`: 200 rooms with many mutes, while relays and a mixer are cut from control or paused | 301, 19%: none. | 301, 20%: none. |
 
-The scenarios from `slow-drains` to `kicks` are those of [the test of the gate](the-gate-under-stalls-and-pauses.md). Four cores were too few for `kicks`.
+The scenarios from `slow-drains` to `kicks` are those of [the test of the gate](the-gate-under-stalls-and-pauses.md). Four cores were too few for `kicks`. The lab also lagged by 44 and 88 ms in the first runs of `rebinds-muted` and `rebinds-paused`.
 The 16 breaches of `rebinds-paused` were speech that overflowed a socket at the end of the pause of 5 s, and for 0.3 s after it. No relay shed a datagram in the two valid storms, or in `steal.yaml`, by the metrics of those that lived.
 The first storm missed its time limits as the host stole 38% of the servers' cores. The old build's run of that seed met a quiet host, so it is no fair comparison.
 
@@ -125,6 +125,6 @@ The old build also quarantined six runs of muted video in this scenario. The new
 
 1. **Seven pictures that another speaker saw were in neither the feed nor the track,** in the new build's slow-relay run of seed 92012. They were captured 0.8 to 1.2 s after an `unmute_video` and 1.5 to 1.9 s before the room's end, on a link with 150 ms of delay. The starving had ended 2.7 s earlier. We did not look in the quarantine.
 2. **A few on-air packets around a change of relay in a stall are still only in the quarantine,** on both builds. `quick-returns` has far fewer than before, but had four runs of up to 80 ms. `paused-stalls` had up to 140 ms, both as a speaker came to a relay and as they left one.
-   At first only the new build showed that there. Four more runs of seed 205 on each build showed it only on the old one, also in the same room and moment.
-3. **A relay can lose speech for 0.3 s after its pause,** where [the limit](../../docs/limits.md#a-packet-that-no-disk-has-yet-dies-with-the-processes-that-hold-it) says about 60 ms. Both builds did.
+   At first only the new build showed that there. Four more runs of seed 205 on each build, all invalid, showed it only on the old one, also in the same room and moment.
+3. **A relay can lose speech for 0.3 s after its pause,** where [the limit](../../docs/limits.md#a-packet-that-no-disk-has-yet-dies-with-the-processes-that-hold-it) says about 60 ms. We saw that in `rebinds-paused` under heavy steal, and the earlier test saw longer on the old build.
 4. No run had a real browser or an encoder, so the dating of strays was tried only with the lab's speakers. We did not check that `spills` had enough waiting changes to use the shared connection.
