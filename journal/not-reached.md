@@ -27,9 +27,10 @@ Firefox's stale picture, muted speech from a new address while the old one still
 - **Cells of different builds.** A request with a field that another cell's older build does not know gets that cell's 400, and not `unavailable`. No field is new since 0.8.0, so this shows only beside a cell of 0.7.0.
 - **Control.** Admission took too many small rooms that filled later. `TestRoomsThatOpenWithOneHostAndFillLaterDoNotOverfillARelay` shows the likely fix, and no valid run has. A kicked guest's repeat [got another refusal after the end](audits/a-cell-at-its-limits.md); a `join` and a `leave` did not repeat that on two control nodes with a ledger in memory.
 - **Encoders.** RTMP at five pictures a second with B-frames had no picture in the feed. One more run, on busy cores, had about a third of them and the problem `late`, and no such problem without B-frames. It was not traced.
+- **Relays.** [A test under load](audits/the-relays-fixes-under-load.md) left two finds that repeat: a slow relay still loses some speech while seats change, and a kicked speaker's first 0.2 s at the standby can be quarantined. [On-air speech from a new address](bugs/muted-strays-go-to-the-quarantine.md) just before a mute is quarantined too.
 - **CI.** The narrowed uplink's test and the ledger's rehearsal [still fail under heavy steal](runs/soak.md#under-steal). `TestSignalingResumesAtAnotherNodeAndEndsWithAKick` once heard no notice on starved cores. Its notice is planted at one node only, so a client that had left that node for late pings would explain it, which we have not shown. Over ten other runs of end-to-end tests failed at load averages of 100 and more, mostly as their ledger had no leader, and were not traced.
 
 ## Not measured
 
 `cold.yaml`, `blackout.yaml`, `squeeze.yaml`, `overload.yaml` and a cell that is asked for 1,200 rooms [last ran](audits/a-cell-at-its-limits.md#the-labs-scenarios) before the latest fixes, and so did `make upgrade`, `make mutants` and every run on many machines. [The soak under steal](runs/soak.md#under-steal) covered about half of the timed tests, most of them once.
-`stalls.yaml` has had [five seeds](runs/returns-within-stalls.md#8ceb9bea) with them, and not ten.
+`stalls.yaml` has had [three seeds](audits/the-relays-fixes-under-load.md#the-labs-scenarios) with the latest fixes, and not ten.
