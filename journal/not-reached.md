@@ -13,13 +13,14 @@
 | A browser's first packet to its standby goes to the quarantine if it is a repair | [A sender report now dates a first packet,](bugs/a-first-packet-in-a-mute-is-quarantined.md) and a browser sends its standby none. It can still break `absent` after a kick. |
 | Speech before a mute stays in the quarantine if its link never drains | [It was traced.](bugs/a-backlog-that-stands-is-quarantined.md) The only other witness is the sender's clock, which would leak. |
 | A full relay drops video when its host steals | [Two higher thresholds and a quicker recovery](bugs/a-host-that-stole-cost-video.md) shed far less in a model, and lost more speech. |
+| A held visit to the standby lies out of place | [Placing it by its timestamps](bugs/a-held-visit-lies-out-of-place.md) works for all but browsers. That patch is not applied yet. |
 | A relay that dies just after missing an unmute loses up to 3 s | Saving that speech at once would put the start of every mute on disk. |
 | The webhook's last second of events is lost with the ledger | [Events are saved twice a second,](bugs/a-recovery-lost-what-only-the-ledger-had.md) and no change waits for that. |
 
 ## Shown by a test, and not yet tried
 
 These are the bugs that are left under [encoders, players and proxies](../docs/known-issues.md#encoders-players-and-proxies),
-Firefox's stale picture, muted speech from a new address while the old one still works, a held visit to the standby, and the second device that is dated by the first.
+Firefox's stale picture, muted speech from a new address while the old one still works, and the second device that is dated by the first.
 
 ## Reported, with no test yet
 

@@ -32,7 +32,7 @@ The mended drills, watch page and GStreamer tests were compiled, but not run und
 
 - **A regression of time passes in a run that meets enough steal,** by up to 8 s. It fails in any quiet run, but nothing counts how often a test was excused.
 - **A stock player's allowance still grows with its run,** up to those 8 s, since it never makes up a delay. It does not tell a slow browser from a late server. Only the longest hold is judged, so an excused one hides a shorter one that nothing explains.
-- **The drills accept any speech out of place within the steal,** early or late and of any length. Only the late visit has a test of its own. No fix of that cause was tried, so the attempt behind this mark is an earlier one, at another cause.
+- **The drills accept any speech out of place within the steal,** early or late and of any length. Only the late visit has a test of its own. [A fix of that cause](../bugs/a-held-visit-lies-out-of-place.md) was tried only after the mark was made, and left some of the symptom.
 - **The narrowed uplink** takes speech that the browser never sent off what it calls lost, up to the steal. Its link is the witness of that, but it only counts packets, and does not match them to the holes.
 - **One test of its own stands for several symptoms:** players, holds, an encoder's start and seat changes. It shows only the first two.
 - **GStreamer's excused segments** are not looked for in its track.

@@ -17,7 +17,7 @@ That was a guess, since the drills' records show no moves. In virtual time, a vi
 **Still open.** The first attempt stopped a lone packet from waiting in the track for the other relay's sound. That was a cause too, but not this one.
 
 **The second attempt** placed the visit as its track is downloaded, which changes no verdict and nothing that is stored. It worked for senders that have one series of audio timestamps for both relays, such as our Go speaker and the audit's, and did nothing for a browser.
-[The known issues](../../docs/known-issues.md#speech-that-is-held-up-as-its-speaker-changes-relay-can-lie-out-of-place-in-their-track) say what the present build does.
+[The known issues](../../docs/known-issues.md#speech-that-is-held-up-as-its-speaker-changes-relay-can-lie-out-of-place-in-their-track) say what the present build does. [The change](../placing-a-visit.patch) is not in it, since it has had neither a whole run of CI nor an independent test.
 
 | evidence for the visit's place | verdict |
 |---|---|

@@ -25,5 +25,6 @@ The commits between 8443550d and eced1563 were not kept. Their work is the one c
 | e1d5d8a7, on [eight cores](../ci-on-eight-cores.md) | 67:23 | **Failed** one test of 507. | [A muted talk spurt was quarantined when a report was lost.](../bugs/a-muted-spurt-was-quarantined-when-a-report-was-lost.md) |
 | 8ceb9bea, on eight cores | 69:54 | **Failed** one test of 507, and skipped none. | `TestGStreamerIsInTheFeedWithinThreeSeconds` had a silent segment, while the host stole up to 72% of its cores. The mixer reported that speaker's audio and video as late. [It was traced later.](../bugs/a-starved-encoders-video-held-up-its-sound.md) The test then passed six runs of six on this build and on 66d3c436, half of them with every process frozen for 0.35 s of each 0.5 s, so freezes alone do not reproduce it. |
 | c94db2b7, on eight cores | 71:23 | **Failed** one test of 507, in the run that decided. | `TestTheWatchPagePlaysTwoMinutesOnOneMegabitAndThroughAFallFromFive` had both viewers up to 4.7 s behind, with no stall, while the host stole up to 69% of its cores. [An imitation of steal gave the same,](../bugs/the-player-fell-behind-on-a-host-that-stole.md) since Chromium then plays slowly. |
+| 2d71d263, on eight cores | 67:52 | Passed, with 509 tests and no skip. The host seldom stole much. | |
 
 `make upgrade` passed its four drills from 8443550d, once, with the servers of 491829b4.
