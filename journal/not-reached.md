@@ -33,5 +33,5 @@ Firefox's stale picture, muted speech from a new address while the old one still
 
 ## Not measured
 
-`cold.yaml`, `blackout.yaml`, `squeeze.yaml`, `overload.yaml` and a cell that is asked for 1,200 rooms [last ran](audits/a-cell-at-its-limits.md#the-labs-scenarios) before the latest fixes, and so did `make upgrade`, `make mutants` and every run on many machines. [The soak under steal](runs/soak.md#under-steal) covered about half of the timed tests, most of them once.
+`cold.yaml`, `blackout.yaml`, `squeeze.yaml`, `overload.yaml` and a cell that is asked for 1,200 rooms [last ran](audits/a-cell-at-its-limits.md#the-labs-scenarios) before the latest fixes, and so did `make mutants` and every run on many machines. [The soak under steal](runs/soak.md#under-steal) covered about half of the timed tests, most of them once.
 `stalls.yaml` has had [three seeds](audits/the-relays-fixes-under-load.md#the-labs-scenarios) with the latest fixes, and not ten.

@@ -27,4 +27,4 @@ The commits between 8443550d and eced1563 were not kept. Their work is the one c
 | c94db2b7, on eight cores | 71:23 | **Failed** one test of 507, in the run that decided. | `TestTheWatchPagePlaysTwoMinutesOnOneMegabitAndThroughAFallFromFive` had both viewers up to 4.7 s behind, with no stall, while the host stole up to 69% of its cores. [An imitation of steal gave the same,](../bugs/the-player-fell-behind-on-a-host-that-stole.md) since Chromium then plays slowly. |
 | 2d71d263, on eight cores | 67:52 | Passed, with 509 tests and no skip. The host seldom stole much. | |
 
-`make upgrade` passed its four drills from 8443550d, once, with the servers of 491829b4.
+`make upgrade` passed its four drills from 8443550d, once with the servers of 491829b4, and once with those of 2d71d263. The latter took three starts, since a time limit of our own ended the first two before all drills had run.
